@@ -229,6 +229,12 @@ def busy_status(cluster: str) -> dict | None:
     return status if status["jobs"] else None
 
 
+def await_a_job(cluster: str, is_over: Callable[[], bool]) -> dict | None:
+    """The status once a job is under way, or None once no more faults are wanted."""
+    status = wait_until(lambda: is_over() or busy_status(cluster), "a job to be under way", 300)
+    return status if isinstance(status, dict) else None
+
+
 def choose(testbed: Testbed, target: str, status: dict, rng: random.Random) -> list[Host]:
     hosts = rng.sample(testbed.hosts, len(testbed.hosts))
     if target == "the coordinator":
@@ -252,10 +258,10 @@ def inject_faults(
     rng = random.Random(seed)
     rounds_of_faults = (rng.sample(faults, len(faults)) for _ in itertools.count())
     for injected, (fault, targets) in enumerate(itertools.chain.from_iterable(rounds_of_faults)):
-        if injected >= rounds * len(faults) and is_enough():
+        is_over = is_enough if injected >= rounds * len(faults) else lambda: False
+        if (status := await_a_job(testbed.cluster, is_over)) is None:
             return
         target, lasts_s = rng.choice(targets), rng.uniform(*LASTS_S)
-        status = wait_until(lambda: busy_status(testbed.cluster), "a job to be under way", 300)
         victims = choose(testbed, target, status, rng)
         for _ in fault(testbed, victims):
             addresses = [host.machine.address for host in victims]

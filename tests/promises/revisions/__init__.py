@@ -2,7 +2,7 @@
 
 Users of the Python package change results in plain Zarr and in Icechunk. Meanwhile nodes fail, the
 users' own processes are killed, and stock xarray reads each DEST. It needs root and the `icechunk`
-package, and is not part of `make test`. In `tests`:
+package. `make test` runs one story for each user. For a longer run, in `tests`:
 
     ../.tools/recent/bin/python -m promises.revisions HOME --seed 3 --minutes 5 --s3 --nodes 20
 

@@ -48,13 +48,13 @@ def all_faults(world: World) -> tuple:
     return faults.ALL_FAULTS + 2 * (faults.RECOVERY_FAULTS + aimed)
 
 
-def start_users(world: World, seed: int, only: str | None) -> list:
+def start_users(world: World, seed: int, only: str | None, is_short: bool) -> list:
     """Starts one user at each story, and one who runs long jobs."""
     stories = random.Random(seed).sample(STORIES, len(STORIES))
     stories = [(getattr(User, only) if only else story, suffix) for story, suffix in stories]
     parts = [stories[n:] + stories[:n] for n in range(len(stories))] + [LONG_STORIES]
     users = [
-        PROCESSES.Process(target=play, args=(f"user{n}", seed, world, part))
+        PROCESSES.Process(target=play, args=(f"user{n}", seed, world, part, is_short))
         for n, part in enumerate(parts)
     ]
     for user in users:
@@ -74,11 +74,13 @@ def make_record(home: Path, seed: int, minutes: float, s3: bool, nodes: int, onl
     with running as (testbed, *store), ThreadPoolExecutor() as pool:
         world = World(home, testbed.cluster, *store, PROCESSES.Event(), PROCESSES.Event())
         sampler = pool.submit(sample, testbed.cluster, record, over)
-        users, until = start_users(world, seed, only), time.time() + 60 * minutes
+        users, until = start_users(world, seed, only, not minutes), time.time() + 60 * minutes
+
+        def is_over() -> bool:
+            return time.time() > until if minutes else not any(user.is_alive() for user in users)
+
         try:
-            faults.inject_faults(
-                testbed, record, seed, 0, lambda: time.time() > until, all_faults(world)
-            )
+            faults.inject_faults(testbed, record, seed, 0, is_over, all_faults(world))
         finally:
             world.stop.set()
             for user in users:
@@ -99,7 +101,7 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("home", type=Path, help="a folder; the record goes in HOME/record")
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--minutes", type=float, default=5)
+    parser.add_argument("--minutes", type=float, default=5, help="0: one story for each user")
     parser.add_argument("--s3", action="store_true", help="keep CLUSTER and DEST on S3")
     parser.add_argument("--nodes", type=int, default=NODES, help="more also makes gangs wider")
     parser.add_argument("--only", choices=["updates", "edits", "overwrites"], help="one story")

@@ -91,6 +91,8 @@ class User:
     def __init__(self, name: str, seed: int, world: World):
         self._name, self._world = name, world
         self._random = random.Random(f"{seed} {name}")
+        # How often this one is drawn from depends on timing, which must not change the stories.
+        self._kills = random.Random(f"{seed} {name} kills")
         self._record = Recorder(world.home / "record", name)
         self._numbers = itertools.count()
 
@@ -170,8 +172,8 @@ class User:
     def _attempt(self, dest: Dest, request: Request, options: dict, record, is_doomed: bool):
         """A doomed call is killed at a random time, or soon after DEST has begun to change."""
         began, seen, has_changed = time.time(), versions(dest.folder), False
-        is_early = is_doomed and self._random.random() < 0.3
-        kill_at = began + (self._random.expovariate(1 / 8) if is_early else DEADLINE_S)
+        is_early = is_doomed and self._kills.random() < 0.3
+        kill_at = began + (self._kills.expovariate(1 / 8) if is_early else DEADLINE_S)
         answers, answer = PROCESSES.Pipe(duplex=False)
         options = options | {"cluster": self._world.cluster}
         process = PROCESSES.Process(target=call, args=(request, dest.url, options, answer))
@@ -182,7 +184,7 @@ class User:
             if not has_changed and seen:
                 self._world.publishing.set()
             if not has_changed and is_doomed:
-                kill_at = time.time() + math.exp(self._random.uniform(-6, 1.5))
+                kill_at = time.time() + math.exp(self._kills.uniform(-6, 1.5))
             if not is_doomed:
                 record("look", occasion="poll", **look(dest.folder))
             seen, has_changed = now, True
@@ -194,13 +196,13 @@ class User:
         return ended | {"began": began, "had_changed": has_changed}
 
 
-def play(name: str, seed: int, world: World, stories: list[tuple]):
-    """Plays each story with its kind of DEST in turn, until the world stops."""
+def play(name: str, seed: int, world: World, stories: list[tuple], is_short: bool):
+    """Plays each story with its kind of DEST in turn, until the world stops, or only the first."""
     warnings.simplefilter("ignore")
     icechunk.set_logs_filter("error")
     PROCESSES.set_forkserver_preload([__name__, "gridshift.api.source"])
     user = User(name, seed, world)
-    for story, suffix in itertools.cycle(stories):
+    for story, suffix in stories[:1] if is_short else itertools.cycle(stories):
         if world.stop.is_set():
             return
         with contextlib.suppress(GaveUp):
