@@ -17,4 +17,4 @@ So no state of the folder lets the second succeed and the first fail, and the re
 
 A bucket cannot replace many keys in one step. A reader must therefore find a mixture or nothing for a while, and Gridshift chooses nothing.
 No data is lost. The old result is deleted only when the new one is complete beside it, and the same command finishes the swap without computing again.
-On NFS, which cannot exchange two folders, both results are whole under their hidden names. Of two overwrites at once in a bucket both may fail, and each says so.
+On NFS, which cannot exchange two folders, both results are whole under their hidden names. Two overwrites at once are [2857](2857-two-overwrites-left-no-result.md).

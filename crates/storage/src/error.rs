@@ -261,6 +261,11 @@ impl Error {
             if matches!(**cause, PermissionDenied { .. } | Unauthenticated { .. }) || is_expired(cause))
     }
 
+    /// Whether a volume or a quota is full.
+    pub fn is_full(&self) -> bool {
+        matches!(self, Self::Store { cause, .. } if is_full(cause))
+    }
+
     /// Whether the same call may succeed later, or on another node, without anyone's help.
     pub fn is_transient(&self) -> bool {
         matches!(self, Self::Store { cause, .. } if StoreErrorKind::of(cause) == StoreErrorKind::Transient)

@@ -56,7 +56,7 @@ impl Repository<'_> {
         self.write_snapshot(&first, &Tree::default(), &Nodes::new()).await?;
         let first = self.interpret(HEAD, || SnapshotInfo::from_snapshot_file(&first))?;
         let info = RepoInfo::initial(VERSION, first, LOGGED_OPERATIONS, None::<&()>, None);
-        self.files.create_head(&encode(FileTypeBin::RepoInfo, info.bytes())).await?;
+        self.files.create_head(&encode(FileTypeBin::RepoInfo, info.bytes()), claim).await?;
         self.tip().await?.ok_or_else(|| self.refusal("was deleted meanwhile"))
     }
 

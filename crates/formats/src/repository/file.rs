@@ -35,6 +35,16 @@ pub(super) fn encode(kind: FileTypeBin, flatbuffer: &[u8]) -> Bytes {
     file.into()
 }
 
+/// The sound `file`, with a random name of its writer.
+pub(super) fn in_other_bytes(file: &[u8]) -> Bytes {
+    let (writer, start) = (
+        format!("gridshift-{}", icechunk_format::SnapshotId::random()),
+        ICECHUNK_FORMAT_MAGIC_BYTES.len(),
+    );
+    let writer = &writer.as_bytes()[..ICECHUNK_IMPL_NAME_LEN];
+    [&file[..start], writer, &file[start + writer.len()..]].concat().into()
+}
+
 /// The contents of a zstd `frame`, if they take less than `max_bytes`.
 pub(super) fn decompress(frame: &[u8], max_bytes: u64) -> Result<Vec<u8>, String> {
     let (decoder, mut contents) = (zstd::Decoder::new(frame), Vec::new());

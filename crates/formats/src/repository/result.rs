@@ -14,6 +14,7 @@ use icechunk_format::{
 use super::{
     Repository,
     commit::MAX_ATTEMPTS,
+    file::in_other_bytes,
     merge::merge,
     node::{Nodes, ZarrKey, add_manifests, manifests_of, new_node},
     references::{Chunk, Chunks, full_boxes, indices_in, manifest_id},
@@ -116,7 +117,10 @@ impl Repository<'_> {
             kept = self.keep_work_of_others(&mut tree.nodes, &tip).await?;
         }
         if tree.nodes == tip.tree.nodes {
-            return self.files.sync_head().await.map(|()| Some(tip.id().clone()));
+            // An earlier job's swap may still be on its way (journal 2858).
+            let stands =
+                self.files.revoke_swaps(&tip.head, in_other_bytes(&tip.head.bytes), run.claim);
+            return Ok(Box::pin(stands).await?.then(|| tip.id().clone()));
         }
         self.files.keep_provenance(run.job, run.claim).await?;
         let origin = Origin::Run(Run { job, chunks: format!("{digest:016x}"), kept });

@@ -17,6 +17,7 @@ use super::{
         layout::{self, Revision},
     },
     removal::Deletes,
+    replace::is_incoming,
     repository,
 };
 use crate::{
@@ -34,6 +35,8 @@ pub(super) struct DeleteOptions<'a> {
     pub max_record_bytes: u64,
     /// A folder of bookkeeping that stays.
     pub spared: Option<&'a Path>,
+    /// Whether the results that overwrites have [staged](layout::incoming) stay.
+    pub spares_incoming: bool,
     pub format: &'a dyn MetadataFormat,
     /// Whether any file at one of the result's keys is taken for the result's.
     pub is_forced: bool,
@@ -45,7 +48,15 @@ pub(super) struct DeleteOptions<'a> {
 
 impl<'a> DeleteOptions<'a> {
     pub fn new(max_record_bytes: u64, format: &'a dyn MetadataFormat) -> Self {
-        Self { max_record_bytes, spared: None, format, is_forced: false, waits: false, kept: &[] }
+        Self {
+            max_record_bytes,
+            spared: None,
+            spares_incoming: false,
+            format,
+            is_forced: false,
+            waits: false,
+            kept: &[],
+        }
     }
 }
 
@@ -234,8 +245,10 @@ impl Deleter<'_> {
         let guards = (!self.options.is_forced).then(layout::guards);
         let kept = kept.iter().chain(&of_kept_files).chain(&guards);
         let kept: Vec<_> = kept.chain(self.options.spared).collect();
+        let spares_incoming = self.options.spares_incoming && !is_incoming(folder);
         let is_due = |key: &Path| {
             is_bookkeeping(key.as_ref().as_ref())
+                && !(spares_incoming && is_incoming(key))
                 && !kept.iter().any(|kept| key.prefix_matches(kept))
         };
         client.first_keys(folder, DELETE_BATCH, is_due).await

@@ -44,6 +44,11 @@ enum Step {
     Root,
 }
 
+/// Whether `key` lies in the [staging](layout::incoming) of any overwrite.
+pub(super) fn is_incoming(key: &Path) -> bool {
+    key.as_ref().starts_with(layout::incoming(0).as_ref().trim_end_matches('0'))
+}
+
 impl Destination {
     /// Every object in DEST, with its length. Only clients may call this.
     pub async fn objects(&self) -> Result<Vec<(Path, u64)>> {
@@ -172,15 +177,24 @@ impl Destination {
         let new = files.iter().map(|(_, file)| (file.key.as_str(), file.checksum)).collect();
         self.check_revives_no_write(&new, old.as_ref().map(|old| old.id)).await?;
         let options = DeleteOptions {
-            spared: Some(&folder),
+            spares_incoming: true,
             waits: true,
             ..DeleteOptions::new(u64::MAX, format)
         };
         self.delete_claim(old, options).await?;
+        // Whoever gets the claim must still have its files, so only the winner removes the others' (journal 2857).
+        let staged =
+            self.client.first_keys(&layout::bookkeeping(), usize::MAX, is_incoming).await?;
+        let (own, others): (Vec<_>, Vec<_>) =
+            staged.into_iter().partition(|key| key.prefix_matches(&folder));
+        if own.len() < files.len() {
+            return Err(self.occupied("has been deleted or replaced by another command".into()));
+        }
         if !self.create_claim_once(&claim).await?.is_live(id) {
             return Err(self.occupied("was deleted, and holds another new result by now".into()));
         }
         self.exclude_earlier_deleters().await?;
+        self.client.remove(&layout::bookkeeping(), others).await?;
         let objects = self.objects().await?;
         let guarded = self.guarded_keys().await?;
         let unguarded = objects.iter().filter(|(key, _)| !guarded.contains(key));

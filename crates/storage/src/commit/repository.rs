@@ -21,7 +21,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{
     BOOKKEEPING, Claim, Destination, Manifest, MetadataFormat, ResultMetadata, Staged,
     client::{
-        CONCURRENT_COMMIT_REQUESTS, DELETE_BATCH, each, listing::ListedChild, place::version_of,
+        CONCURRENT_COMMIT_REQUESTS, DELETE_BATCH, each,
+        listing::ListedChild,
+        place::{Move, version_of},
     },
     records::{
         layout::{self, Revision, SlotId},
@@ -121,6 +123,10 @@ fn provenance_key(job: u64) -> String {
 
 pub(super) fn staged_heads() -> Path {
     layout::bookkeeping().join("staged")
+}
+
+fn new_staged_head() -> Path {
+    staged_heads().join(format!("{:016x}", rand::random::<u64>()))
 }
 
 /// An empty file, which says that the job of `generation` has been [set aside](RepositoryFiles::set_aside).
@@ -273,8 +279,25 @@ impl RepositoryFiles<'_> {
     }
 
     /// Writes the head of an empty repository, unless there is a head.
-    pub async fn create_head(self, bytes: &Bytes) -> Result<()> {
-        self.0.client.put_if_absent(&HEAD.into(), bytes).await.map(drop)
+    ///
+    /// In a bucket no repeated request brings it back after a deletion.
+    pub async fn create_head(self, bytes: &Bytes, claim: Option<Claim>) -> Result<()> {
+        let client = &self.0.client;
+        if client.is_file_system() {
+            return client.put_if_absent(&HEAD.into(), bytes).await.map(drop);
+        }
+        let (from, len, checksum) = (new_staged_head(), bytes.len() as u64, xxh3_64(bytes));
+        client.write(&from, bytes.clone()).await?;
+        let head = [Move {
+            from: from.clone(),
+            to: HEAD.into(),
+            len,
+            checksum,
+            mode: PutMode::Create,
+            replaced: None,
+        }];
+        let placed = Box::pin(client.place(&head, 1, || self.check_is_latest(claim))).await;
+        placed.and(client.remove(&staged_heads(), vec![from]).await)
     }
 
     /// Makes sure that a head which another process has written survives a power loss.
@@ -294,17 +317,9 @@ impl RepositoryFiles<'_> {
             self.check_is_latest(claim).await?;
             return client.put_if(&head, &new, &PutMode::Update(old.version.clone())).await;
         }
-        let folder = staged_heads();
-        let staged = folder.clone().join(format!("{:016x}", rand::random::<u64>()));
+        let staged = new_staged_head();
         client.write(&staged, new).await?;
-        loop {
-            let others = client.first_keys(&folder, DELETE_BATCH, |key| *key != staged).await?;
-            if others.is_empty() {
-                break;
-            }
-            // Naming `folder` here would also remove the temporary files of those who are staging.
-            client.remove(&others[0].clone(), others).await?;
-        }
+        self.remove_staged_heads(Some(&staged)).await?;
         let swap = async {
             self.check_is_latest(claim).await?;
             self.revalidate_names().await?;
@@ -318,6 +333,32 @@ impl RepositoryFiles<'_> {
         };
         let swapped = swap.await;
         client.remove(&staged, Vec::new()).await.and(swapped)
+    }
+
+    /// Makes every swap of the head `old` fail that has begun. False if the head has changed. A bucket needs
+    /// the `same` head in other bytes for that.
+    pub async fn revoke_swaps(self, old: &Head, same: Bytes, claim: Claim) -> Result<bool> {
+        if !self.0.client.is_file_system() {
+            return self.swap_head(old, same, Some(claim)).await;
+        }
+        self.remove_staged_heads(None).await?;
+        self.revalidate_names().await?;
+        self.sync_head().await?;
+        let standing = self.0.client.checksum(&HEAD.into(), old.bytes.len() as u64).await?;
+        Ok(standing == Some(xxh3_64(&old.bytes)))
+    }
+
+    async fn remove_staged_heads(self, spared: Option<&Path>) -> Result<()> {
+        let (client, folder) = (&self.0.client, staged_heads());
+        loop {
+            let others =
+                client.first_keys(&folder, DELETE_BATCH, |key| Some(key) != spared).await?;
+            if others.is_empty() {
+                return Ok(());
+            }
+            // Naming `folder` here would also remove the temporary files of those who are staging.
+            client.remove(&others[0].clone(), others).await?;
+        }
     }
 
     /// On a file system, the names of the snapshots that were written after the snapshot `id`, or up to `margin`

@@ -64,14 +64,18 @@ impl Destination {
         }
         for record in self.client.first_keys(&records_of(claim), DELETE_BATCH, |_| true).await? {
             let bytes = self.client.read(&record, MAX_RECORD_BYTES).await?.unwrap_or_default();
-            self.guard_stalled(envelope::decode(&bytes).unwrap_or_default()).await?;
+            self.guard_stalled(&record, envelope::decode(&bytes).unwrap_or_default()).await?;
             self.client.forget_uploads(Some(record)).await?;
         }
         Ok(())
     }
 
-    /// Guards and returns the keys of those `markers` that keep stalling for a few seconds.
-    pub(super) async fn guard_stalled(&self, markers: Vec<SentMarker>) -> Result<BTreeSet<Path>> {
+    /// Guards and returns the keys of those `markers` of a `record` that keep stalling for a few seconds.
+    pub(super) async fn guard_stalled(
+        &self,
+        record: &Path,
+        markers: Vec<SentMarker>,
+    ) -> Result<BTreeSet<Path>> {
         let guards = each(&markers, CONCURRENT_COMMIT_REQUESTS, |marker| async move {
             let key = self.final_key(&marker.key)?;
             for _ in 1..SETTLE_POLLS {
@@ -88,11 +92,12 @@ impl Destination {
             Ok(Some((key, upload)))
         });
         let (keys, uploads): (BTreeSet<_>, Vec<_>) = guards.await?.into_iter().flatten().unzip();
-        if !uploads.is_empty() {
-            let guard = layout::guards().join(format!("{:016x}", rand::random::<u64>()));
-            self.client.write(&guard, envelope::encode(&uploads)).await?;
+        // Whoever has removed the record has settled its markers, and may have aborted them since.
+        if uploads.is_empty() || self.client.len(record).await?.is_none() {
+            return Ok(BTreeSet::new());
         }
-        Ok(keys)
+        let guard = layout::guards().join(format!("{:016x}", rand::random::<u64>()));
+        self.client.write(&guard, envelope::encode(&uploads)).await.map(|()| keys)
     }
 
     /// The file at `key` that `marker` is to replace, if it has outlasted the marker's upload.

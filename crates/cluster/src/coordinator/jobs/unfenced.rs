@@ -19,6 +19,7 @@ const MAX_RETRY_DELAY: Duration = Duration::from_mins(1);
 pub(super) fn may_pass(error: &gridshift_storage::Error) -> bool {
     error.is_transient()
         || error.is_denial()
+        || error.is_full()
         || matches!(error, gridshift_storage::Error::UnfinishedUpdate { .. })
 }
 

@@ -219,6 +219,7 @@ impl DestClient {
                 // A repeat of such a block and its list would bring a deleted file back (journal 2271).
                 if self.bucket.writes.may_repeat_requests()
                     && !file.to.prefix_matches(&BOOKKEEPING.into())
+                    && !self.location.is_repository()
                 {
                     return copied.map_err(|error| self.refused_copy(&error));
                 }

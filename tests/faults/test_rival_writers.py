@@ -1,0 +1,85 @@
+"""A command that has ended, or has lost a race, takes nothing from the result that stands."""
+
+import shutil
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import gridshift as gs
+from support import files, gridshift, wait_until
+from support.data.archives import weather, write
+from support.faults import Gate, Recorder
+
+MIN, MAX = (("--by=year", f"--reduce={name}") for name in ("min", "max"))
+YEARS = weather().t2m.resample(time="YS")
+
+
+@pytest.fixture
+def source(tmp_path):
+    return write(weather(), tmp_path / "in.zarr", {"time": 73})
+
+
+def test_repeated_requests_bring_back_no_deleted_repository(s3, source):
+    url = f"{s3.bucket()}/out.icechunk"
+    with Recorder(s3, rb"(PUT|POST) \S*/(repo[ ?]|staged/)") as gateway:
+        gridshift("run", source, url, *MIN, env=gateway.node_env())
+    gridshift("delete", url, env=s3.env)
+    assert gateway.replay()
+    assert not (s3.path(url) / "repo").exists()
+    gridshift("run", source, url, *MAX, env=s3.env)
+    assert gs.open(s3.path(url)).t2m.equals(YEARS.max())
+
+
+def test_a_late_swap_does_not_undo_an_update_that_changed_nothing(s3, source):
+    update = ("run", source, url := f"{s3.bucket()}/out.icechunk", *MIN, "--update")
+    gridshift(*update, first_year := "--isel=time=0:365", env=s3.env)
+    with Gate(s3, rb"PUT \S*/repo .*if-match") as gate:
+        gate.kill_sender(*update)
+        assert gridshift(*update, first_year, env=s3.env)["bytes_read"] == 0
+        assert gate.replay() == {412}
+    assert gs.open(s3.path(url)).sizes["time"] == 1
+
+
+def test_of_two_overwrites_that_have_both_staged_one_leaves_its_result(s3, source):
+    gridshift("run", source, url := f"{s3.bucket()}/out.zarr", *MIN, env=s3.env)
+    overwrite = ("run", source, url, *MAX, "--overwrite")
+    upload_of_claim = rb"POST \S*/out.zarr/__gridshift/claim.json\?uploads"
+
+    class AfterDeletion(Gate):
+        def _inspect(self, node_index, data):
+            is_claimed = (s3.path(url) / "__gridshift/claim.json").exists()
+            return None if is_claimed else super()._inspect(node_index, data)
+
+    with (
+        ThreadPoolExecutor() as pool,
+        Gate(s3, upload_of_claim) as has_staged,
+        AfterDeletion(s3, upload_of_claim) as has_deleted,
+    ):
+        winner = pool.submit(gridshift, *overwrite, env=has_staged.node_env())
+        has_staged.wait_for_sender()
+        loser = pool.submit(gridshift, *overwrite, env=has_deleted.node_env(), status=1)
+        has_deleted.wait_for_sender()
+        has_staged.deliver()
+        winner.result()
+        has_deleted.deliver()
+        loser.result()
+    assert gs.open(s3.path(url)).t2m.equals(YEARS.max())
+    assert not [file for file in files(s3.path(url)) if "/new-" in str(file)]
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="run `make strace` as root")
+def test_an_update_that_met_a_full_store_is_installed_once_there_is_room(source, new_cluster):
+    cluster, dest = new_cluster(1), source.with_name("out.zarr")
+    cluster.run(source, dest, *MIN)
+    strace = ["strace", "-f", "-o/dev/null", f"-p{cluster.nodes[0].pid}", "-P", dest / "t2m/c/1/0"]
+    strace.append("--inject=?renameat,renameat2:error=ENOSPC")
+    with subprocess.Popen(strace, stderr=subprocess.PIPE) as full:
+        try:
+            assert b"attached" in full.stderr.readline()
+            failed = cluster.wait(cluster.submit(source, dest, *MAX, "--update"), status=1)
+        finally:
+            full.terminate()
+    assert "No space left" in failed["error"]
+    wait_until(lambda: gridshift("verify", dest, status=None)["complete"], "the last step", 90)
+    assert gs.open(dest).t2m.equals(YEARS.max())
