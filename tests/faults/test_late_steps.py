@@ -264,12 +264,12 @@ def uploaded_part(s3, url, gate):
 
 
 @contextlib.contextmanager
-def stalled_completion(s3, url, pool, run, is_doubled=False):
+def stalled_completion(s3, url, pool, run, is_doubled=False, letting=0):
     """The server stalls inside `run`'s first write of a chunk, until the block ends.
 
     The request comes again, and `run` has ended before the block.
     """
-    with Gate(s3, completion_of(r"/out\.zarr/t2m/c/0/0/0")) as gate:
+    with Gate(s3, completion_of(r"/out\.zarr/t2m/c/0/0/0"), letting) as gate:
         running = pool.submit(run, env=gate.node_env())
         gate.wait_for_sender()
         with Held(uploaded_part(s3, url, gate)) as held:
@@ -332,7 +332,8 @@ def test_a_completion_that_s3_confirms_while_it_stalls_leaves_no_old_chunk(
     if flags:
         gridshift(*run, *OLD, env=s3.env)
     job = functools.partial(gridshift, *run, *NEW, *flags)
-    with stalled_completion(s3, url, pool, job, is_doubled=sender == "a gateway") as stalled:
+    markers = flags.count("--overwrite")  # Its deletion writes one before the chunk.
+    with stalled_completion(s3, url, pool, job, sender == "a gateway", markers) as stalled:
         assert_holds(s3.path(url), NEW)
     assert stalled.result() == {412}
     assert_holds(s3.path(url), NEW)

@@ -147,6 +147,12 @@ impl Destination {
                 .filter(|((_, was_gone), removal)| !(*was_gone && removal.is_empty()))
                 .map(|((target, _), removal)| (target, removal))
                 .collect();
+            // Another deleter's marker would seem to stall once it is aborted.
+            if let Some(claim) =
+                claim.filter(|_| due.iter().any(|(_, removal)| !removal.uploads.is_empty()))
+            {
+                Box::pin(self.settle_markers(claim)).await?;
+            }
             let sent: Vec<_> = due.iter().filter_map(|(_, removal)| removal.sent.clone()).collect();
             let record = self.record_markers(claim, &sent).await?;
             if due.iter().any(|(_, removal)| !removal.is_empty())
@@ -165,12 +171,12 @@ impl Destination {
                 Box::pin(self.carry_out(deletes, key, removal))
             });
             let outcomes: Vec<_> = due.iter().zip(outcomes.await?).collect();
-            if record.is_some() {
+            if let Some(record) = record {
                 let doubtful = outcomes.iter().filter(|(_, outcome)| *outcome == Outcome::InDoubt);
                 let doubtful =
                     doubtful.filter_map(|((_, removal), _)| removal.sent.clone()).collect();
-                stalled.extend(Box::pin(self.guard_stalled(doubtful)).await?);
-                self.client.forget_uploads(record).await?;
+                stalled.extend(Box::pin(self.guard_stalled(&record, doubtful)).await?);
+                self.client.forget_uploads(Some(record)).await?;
             }
             left = outcomes
                 .iter()
