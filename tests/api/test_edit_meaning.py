@@ -10,6 +10,7 @@ import xarray as xr
 import gridshift as gs
 from support import gridshift, tree_hashes
 from support.data.archives import weather
+from support.data.realistic import regional_model
 
 DATA = weather(8, (3, 4))
 YEAR = weather(365, (2, 2))
@@ -272,31 +273,6 @@ def test_an_earlier_date_does_not_follow_the_only_one(store):
     store.refuses("out of order", DATA.isel(time=[2]), **APPEND)
 
 
-def regional_model():
-    """Daily output on a rotated grid, with all that such files have beside their values."""
-    data = weather(8, (3, 4), calendar="noleap").rename(lat="rlat", lon="rlon")
-    edges, grid = xr.date_range("2019", periods=9, calendar="noleap").values, ("rlat", "rlon")
-    data["time_bnds"] = ("time", "bnds"), np.stack([edges[:-1], edges[1:]], 1)
-    data.time.attrs["bounds"], data.time.encoding["units"] = "time_bnds", "days since 1950-01-01"
-    data.coords["lat"] = grid, np.ones((3, 4), "f4"), {"bounds": "lat_vertices"}
-    data.coords["height"], data.coords["expver"] = 2.0, ("time", ["0001"] * 8)
-    data["lat_vertices"], data["area"] = (
-        ((*grid, "nv"), np.ones((3, 4, 4))),
-        (grid, np.ones((3, 4))),
-    )
-    data["rotated_pole"] = (), np.array(b"", "S1"), {"grid_north_pole_latitude": np.float32(42.3)}
-    data["warm"] = data.t2m.dims, data.t2m.values > 280
-    data["packed"] = data.t2m.assign_attrs(valid_range=np.float32([150.1, 400]))
-    data.packed.encoding = {
-        "dtype": "i2",
-        "scale_factor": 0.01,
-        "add_offset": 280,
-        "_FillValue": -1,
-    }
-    links = {"grid_mapping": "rotated_pole", "cell_measures": "area: area"}
-    return with_attrs("t2m", data, **links, bias=np.float32("nan"), tags=["a", "b"], empty="")
-
-
 @pytest.mark.parametrize("zarr_format", [2, 3])
 def test_every_edit_fits_the_store_that_xarray_has_made_of_the_same_file(store, zarr_format):
     source = store.lazy(regional_model())
@@ -310,7 +286,40 @@ def test_every_edit_fits_the_store_that_xarray_has_made_of_the_same_file(store, 
     xr.testing.assert_equal(store.read(), data)
 
 
-@pytest.mark.xfail(reason="arithmetic drops the units", raises=pytest.fail.Exception)
-def test_degrees_celsius_without_units_are_not_appended_to_kelvins(store):
+CONVERSIONS = {
+    "celsius": lambda data: data - 273.15,
+    "fahrenheit": lambda data: (1.8 * (data - np.float32(273.15)) + 32).where(data > 0),
+    "hectopascals": lambda data: (data / 100).resample(time="D").max(),
+    "per day": lambda data: data.clip(min=0) * 24 * 3600,
+}
+
+
+@pytest.mark.parametrize("convert", CONVERSIONS.values(), ids=CONVERSIONS)
+def test_converted_values_without_units_do_not_join_unconverted_ones(store, convert):
     early().to_zarr(store.path)
-    store.refuses("units", store.lazy(late()) - 273.15, **APPEND)
+    store.refuses("units", convert(store.lazy(late())), **APPEND)
+    store.refuses("units", convert(store.lazy(DATA).isel(time=[1])), **AUTO)
+    store.write(convert(store.lazy(late())).t2m.assign_attrs(units="K"), **APPEND)
+
+
+@pytest.mark.parametrize("convert", CONVERSIONS.values(), ids=CONVERSIONS)
+@pytest.mark.parametrize("units", [None, "K", "converted"])
+def test_the_conversion_that_made_a_store_may_be_appended(store, convert, units):
+    if units:
+        early(with_attrs("t2m", convert(DATA), units=units)).to_zarr(store.path)
+    else:
+        store.write(convert(store.lazy(early())))
+    stored = store.write(convert(store.lazy(late())), **APPEND)
+    xr.testing.assert_allclose(stored.t2m, convert(DATA).t2m, atol=1e-3)
+
+
+def test_an_empty_store_is_judged_by_its_units(store):
+    (DATA * np.nan).pipe(lambda data: with_attrs("t2m", data, units="K")).to_zarr(store.path)
+    store.refuses("units", store.lazy(DATA) - 273.15, **AUTO)
+    with_attrs("t2m", DATA * np.nan, units="degC").to_zarr(store.path, mode="w")
+    store.write(store.lazy(DATA) - 273.15, **AUTO)
+
+
+def test_kelvins_are_not_appended_to_a_store_of_degrees_without_units(store):
+    store.write(store.lazy(early()) - 273.15)
+    store.refuses("units", late(), **APPEND)

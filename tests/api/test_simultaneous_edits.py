@@ -52,6 +52,28 @@ def test_a_correction_in_place_is_computed_again_after_another(store, cluster, m
     xr.testing.assert_equal(add_one().t2m, DATA.t2m[:6] + 1 + 1)
 
 
+@pytest.mark.parametrize(
+    "read",
+    [
+        lambda opened, _: gs.source(opened).t2m,
+        lambda opened, _: gs.source(opened.t2m * 1),
+        lambda opened, source: source.t2m[:6] * 0 + opened.t2m,
+    ],
+    ids=["opened", "changed", "operand"],
+)
+def test_a_correction_through_xarray_undoes_no_other(store, source, cluster, monkeypatch, read):
+    def add_one():
+        opened = xr.open_zarr(store) if store.name == "theirs.zarr" else gs.open(store)
+        (read(opened, source) + 1).to_zarr(store, region="auto", cluster=cluster.location)
+
+    once_before(monkeypatch, "Patch", add_one)
+    try:
+        add_one()
+    except gs.ResultReplaced:
+        add_one()
+    xr.testing.assert_equal(gs.source(store).t2m.compute(), DATA.t2m[:6] + 1 + 1)
+
+
 def test_an_edit_that_reads_a_half_installed_append_tries_again(
     source, tmp_path, cluster, monkeypatch
 ):
@@ -89,6 +111,16 @@ def test_an_edit_whose_commit_is_not_answered_is_applied_once(
     monkeypatch.setattr(gs.engine, "call", unanswered)
     stored = (gs.source(store).t2m + 1).to_zarr(store, mode="r+", cluster=cluster.location)
     xr.testing.assert_equal(stored.t2m, DATA.t2m[:6] + 1)
+
+
+def test_an_outage_after_a_correction_does_not_ask_for_its_repetition(store, cluster, monkeypatch):
+    def fail():
+        raise gs.GridshiftError.of(gs.errors.Failure("store_failed", "no answer\n  Run it again."))
+
+    once_before(monkeypatch, "take_mark", fail)
+    with pytest.raises(gs.GridshiftError, match="Do not make"):
+        (gs.source(store).t2m + 1).to_zarr(store, mode="r+", cluster=cluster.location)
+    xr.testing.assert_equal(gs.source(store).t2m.compute(), DATA.t2m[:6] + 1)
 
 
 @pytest.mark.parametrize("name", ["new.zarr", "new.icechunk"])

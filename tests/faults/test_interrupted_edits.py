@@ -14,7 +14,7 @@ import zarr
 import gridshift as gs
 from support import files, gridshift, wait_until
 from support.data.archives import weather, write
-from support.faults import Gate, Recorder, completion_of
+from support.faults import STORES_ERROR, Gate, Proxy, Recorder, completion_of, last_reply
 
 DATA = weather(12, (3, 4))
 CHUNKS = {"t2m": {"chunks": (2, 3, 4)}}
@@ -52,8 +52,11 @@ class Bucket:
             data.to_zarr(self.source, mode="w")
         return eval(call, {"gs": gs, "source": self.source, "store": self.url})
 
-    def kill_at(self, request, call, data=None):
-        with Gate(self.s3, request) as gate, self.start(call, data, gate.node_env()) as python:
+    def kill_at(self, request, call, data=None, letting=0):
+        with (
+            Gate(self.s3, request, letting) as gate,
+            self.start(call, data, gate.node_env()) as python,
+        ):
             try:
                 gate.wait_for_sender()
             finally:
@@ -185,7 +188,8 @@ def test_a_write_that_is_refused_for_a_late_request_never_takes_effect(bucket, s
         gate.deliver()
     bucket.run(REGION, DATA + 1)
     record.parent.mkdir(exist_ok=True)
-    record.write_bytes(late)
+    # A record that names no revision, as those of 0.7.0, is never known to be outdated.
+    (record := record.with_name(record.name.split(".")[0])).write_bytes(late)
     with pytest.raises(gs.RequestRefused, match="Try again later"):
         bucket.run(REGION, DATA * 0)
     record.unlink()
@@ -227,6 +231,35 @@ def test_a_killed_correction_of_a_selection_is_applied_once_whoever_finishes_it(
     bucket.holds(xr.concat([days(0, 4) + 1, days(4, end)], "time"))
 
 
+def test_a_killed_refresh_of_a_derived_variable_swallows_no_later_one(bucket):
+    refresh = "gs.source(store).t2m.max('time').rename('record').to_zarr(store, mode='a')"
+    bucket.by_xarray(days(0, 4), encoding=CHUNKS)
+    bucket.kill_at(LAST_MOVE, refresh)
+    bucket.run(APPEND, days(4, 12))
+    assert bucket.run(refresh).record.equals(DATA.t2m.max("time"))
+
+
+@pytest.mark.parametrize(
+    ("later", "steps"), [(APPEND, (4, 8)), (REGION, (0, 1))], ids=["append", "region"]
+)
+def test_a_killed_correction_does_not_pass_for_one_of_later_values(bucket, later, steps):
+    clip = "gs.source(store).clip(max=280).to_zarr(store, mode='r+')"
+    bucket.by_xarray(days(0, 4), encoding=CHUNKS)
+    bucket.kill_at(LAST_MOVE, clip)
+    bucket.run(later, days(*steps))
+    with pytest.raises(gs.GridshiftError, match="has been changed since"):
+        bucket.run(clip)
+    assert bucket.run(clip).t2m.max() == 280
+
+
+def test_a_correction_that_is_killed_as_it_reports_is_not_repeated_unasked(bucket):
+    bucket.by_xarray(days(0, 4), encoding=CHUNKS)
+    bucket.kill_at(LAST_MOVE, IN_PLACE, letting=1)
+    with pytest.raises(gs.GridshiftError, match="has been applied"):
+        bucket.run(IN_PLACE)
+    bucket.holds(days(0, 4) + 1)
+
+
 def test_a_correction_that_was_given_up_is_not_repeated_unasked(bucket):
     bucket.by_xarray(days(0, 4), encoding=CHUNKS)
     bucket.kill_at(LAST_MOVE, IN_PLACE)
@@ -248,12 +281,8 @@ def test_an_append_that_is_given_up_among_its_documents_leaves_a_whole_store(buc
     bucket.holds(corrected)
 
 
-CHANGED_VALUE = pytest.mark.xfail(reason="the earlier value is not recorded", raises=AssertionError)
-
-
 @pytest.mark.parametrize(
-    ("is_ours", "key"),
-    [(False, "title"), (True, "title"), pytest.param(True, "institution", marks=CHANGED_VALUE)],
+    ("is_ours", "key"), [(False, "title"), (True, "title"), (True, "institution")]
 )
 def test_an_attribute_that_is_set_after_a_killed_append_stays(bucket, is_ours, key):
     if is_ours:
@@ -265,3 +294,52 @@ def test_an_attribute_that_is_set_after_a_killed_append_stays(bucket, is_ours, k
     bucket.run(REGION, days(0, 1))
     bucket.holds(DATA)
     assert xr.open_zarr(bucket.folder).attrs.get(key) == "Checked"
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_the_attributes_of_an_array_may_change_after_a_killed_append(bucket, zarr_format):
+    bucket.run(f"gs.source(source).to_zarr(store, zarr_format={zarr_format})", days(0, 4))
+    bucket.by_zarr()["t2m"].attrs["status"] = "draft"
+    bucket.kill_at(completion_of("out.zarr/t2m/[c1]"), APPEND, days(4, 12))
+    attrs = zarr.open_array(gs.stores.zarr_store(f"{bucket.url}/t2m", read_only=False)).attrs
+    attrs["long_name"] = "Checked"
+    del attrs["status"]
+    bucket.run(APPEND)
+    bucket.holds(DATA)
+    attrs = zarr.open_array(bucket.folder / "t2m").attrs
+    assert (attrs["long_name"], "status" in attrs) == ("Checked", False)
+    gridshift("verify", bucket.url)
+
+
+@pytest.mark.parametrize("before", [DATA, DATA * np.nan], ids=["values", "absent"])
+def test_xarray_sees_no_half_of_a_killed_region(bucket, before):
+    bucket.by_xarray(before, encoding=CHUNKS)
+    bucket.kill_at(completion_of("out.zarr/t2m/c/5/"), REGION, DATA + 1)
+    with pytest.raises(RuntimeError, match="decompression"):
+        xr.load_dataset(bucket.folder, engine="zarr")
+    bucket.run(REGION)
+    bucket.holds(DATA + 1)
+
+
+def test_a_region_that_is_given_up_leaves_no_chunk_unreadable(bucket):
+    bucket.by_xarray(DATA, encoding=CHUNKS)
+    bucket.kill_at(completion_of("out.zarr/t2m/c/5/"), REGION, DATA + 1)
+    bucket.by_xarray(days(0, 2) + 2, region="auto")
+    bucket.run(REGION, days(10, 12))
+    change = (xr.load_dataset(bucket.folder, engine="zarr") - DATA).t2m.mean(["lat", "lon"]).round()
+    assert set(change[:2].values) == {2}
+    assert set(change[2:].values) <= {0, 1}
+
+
+def test_a_reader_who_may_not_write_is_refused_a_half_rewritten_store(bucket, s3, capfd):
+    def deny_writes(sent: bytes):
+        is_write = sent.startswith((b"PUT", b"POST", b"DELETE"))
+        return last_reply(403, STORES_ERROR) if is_write else None
+
+    bucket.by_xarray(DATA, encoding=CHUNKS)
+    bucket.kill_at(completion_of("out.zarr/t2m/c/5/"), REGION, DATA + 1)
+    with Proxy(("127.0.0.1", 0), (s3.host, s3.port), deny_writes) as proxy:
+        env = s3.env_through(proxy.server_address[1])
+        assert bucket.start("gs.source(store).compute()", env=env).wait() == 1
+    assert "some chunks are old, and some are new" in capfd.readouterr().err
+    xr.testing.assert_equal(gs.source(bucket.url).compute(), DATA + 1)

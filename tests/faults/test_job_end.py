@@ -9,7 +9,7 @@ import pytest
 import xarray as xr
 
 import gridshift as gs
-from support import chunk_hashes, files, gridshift, wait_until
+from support import files, gridshift, wait_until
 from support.data.archives import chunk_path, weather, write
 from support.faults import STORES_ERROR, Gate, Held, Proxy, completion_of, last_reply
 
@@ -96,16 +96,6 @@ def test_a_result_that_grows_can_be_read_until_its_root_is_replaced(s3, source, 
     with Gate(s3, completion_of(f"out/{root}")) as gate:
         gate.kill_sender(*run)
         assert xr.open_zarr(s3.path(url), consolidated=True).load().t2m.equals(YEARS.max()[:1])
-
-
-@pytest.mark.xfail(reason="plain Zarr replaces one file at a time", raises=AssertionError)
-def test_xarray_sees_no_mixture_while_an_update_is_installed(s3, new_cluster, source):
-    old = chunk_hashes(s3.path(url := result(s3, source)))["t2m/c/0/0/0"]
-    with Gate(s3, STEPS["chunk"]) as gate:
-        new_cluster(1, env=gate.node_env()).submit(source, url, *MAX)
-        wait_until(lambda: chunk_hashes(s3.path(url)).get("t2m/c/0/0/0", old) != old, "one year")
-        seen = xr.open_zarr(s3.path(url)).t2m.load()
-    assert seen.equals(YEARS.min()) or seen.equals(YEARS.max())
 
 
 def resumed_with_old_chunks(s3, new_cluster, source, in_bucket=False):

@@ -59,7 +59,10 @@ def test_a_killed_update_is_finished_and_its_late_request_is_harmless(s3, archiv
     new = fresh(archive, tmp_path)
     with Gate(s3, completion_of(held)) as gate:
         gate.kill_sender("run", archive.path, url, *UPDATE)
-        assert all(data in (old.get(key), new[key]) for key, data in visible(folder).items())
+        readable = {key: own for key, own in visible(folder).items() if own[:9] != b"Gridshift"}
+        assert all(data in (old.get(key), new[key]) for key, data in readable.items())
+        changed = [key for key in readable if "/c/" in key and old.get(key, new[key]) != new[key]]
+        assert len({readable[key] == new[key] for key in changed}) <= 1
         assert gridshift("verify", url, env=s3.env, status=1)["unfinished_update"] == "publishing"
         with pytest.raises(IncompleteResult, match="unfinished"):
             api.open(folder)
@@ -71,6 +74,28 @@ def test_a_killed_update_is_finished_and_its_late_request_is_harmless(s3, archiv
         gate.replay()
     assert visible(folder) == fresh(archive, tmp_path)
     assert gridshift("verify", url, env=s3.env)["complete"]
+
+
+def test_a_late_record_of_uploads_forbids_no_later_update(s3, archive, tmp_path):
+    def update(correction, env=s3.env):
+        archive.correct(0, 1200, by=correction)
+        gridshift("run", archive.path, url, *UPDATE, env=env)
+
+    url = f"{s3.bucket()}/out"
+    update(0)
+    with ThreadPoolExecutor() as pool, Gate(s3, completion_of("t2m/c/")) as gate:
+        updating = pool.submit(update, 1, gate.node_env())
+        gate.wait_for_sender()
+        records = {own: own.read_bytes() for own in s3.path(url).glob("__gridshift/*/upload/*")}
+        gate.deliver()
+        updating.result()
+    update(1)
+    assert records
+    for record, content in records.items():
+        record.parent.mkdir(exist_ok=True)
+        record.write_bytes(content)
+    update(-2)
+    assert visible(s3.path(url)) == fresh(archive, tmp_path)
 
 
 @pytest.mark.parametrize("kind", ["s3", "azure", "writable_gcs"])

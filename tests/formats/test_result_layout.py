@@ -7,7 +7,9 @@ import pytest
 import xarray as xr
 import zarr
 
+import gridshift as gs
 from support import tree_hashes
+from support.data.archives import weather, write
 from support.data.cf_archive import write_cf_archive
 
 pytestmark = pytest.mark.filterwarnings("error")
@@ -126,3 +128,12 @@ def test_a_calendar_is_carried_over(cluster, tmp_path, dest):
     cluster.run(archive, dest, "--var=t2m", "--by=month", "--reduce=min")
     expected = opened(archive)["t2m"].resample(time="MS").min()
     xr.testing.assert_equal(opened(dest)["t2m"], expected)
+
+
+@pytest.mark.parametrize("name", ["out.zarr", "out.icechunk"])
+def test_a_long_coordinate_has_several_chunks(tmp_path, name):
+    data = weather(70_000, (1, 1), freq="h").fillna(280)
+    lazy = gs.source(write(data, tmp_path / "in", {}))
+    assert lazy.compute().equals(data)
+    assert lazy.to_zarr(tmp_path / name).equals(data)
+    assert gs.source(tmp_path / name).compute().equals(data)

@@ -128,7 +128,6 @@ def test_a_plain_run_that_fills_does_not_replace_it(cluster, home):
     assert "--update" in cluster.run(*request, status=2)["error"]
 
 
-@pytest.mark.xfail(reason="0.7.0 recorded no absent chunks", raises=AssertionError)
 @pytest.mark.parametrize(
     ("name", "rows", "status"), [("filled-whole", 0, 2), ("filled-outage", slice(None), 0)]
 )

@@ -11,6 +11,7 @@ import shutil
 import sys
 import tarfile
 import tempfile
+import zipfile
 from pathlib import Path
 
 import numpy as np
@@ -114,6 +115,18 @@ def test_verify_notices_damage_and_loss(unpack, number):
     findings = gridshift("verify", dest, status=1)["findings"]
 
     assert {found["key"] for found in findings} == {str(chunk.relative_to(folder)), "lat/zarr.json"}
+
+
+@pytest.mark.parametrize("number", [FORMATS[-1], MIN_TRUSTED_FORMAT])
+def test_a_zip_file_hides_no_old_result(unpack, number, tmp_path):
+    _, folder = unpack(number, "reduced")
+    with zipfile.ZipFile(zipped := tmp_path / "old.zip", "w") as archive:
+        for file in files(folder):
+            archive.write(file, file.relative_to(folder.parent))
+    command = ("run", zipped, tmp_path / "out", "--var=t2m")
+    if number in FORMATS:
+        assert "--old-result" in gridshift(*command, status=2)["error"]
+    gridshift(*command, *["--old-result=checked"] * (number in FORMATS))
 
 
 @pytest.mark.parametrize("number", FORMATS)

@@ -134,7 +134,8 @@ class Model:
         assert stored.attrs.items() >= self.notes.items()
 
 
-@pytest.mark.parametrize("seed", range(6))
+# In 0.7.0, seed 3 finds swapped tiles, 4 a dropped day, and 10 a hidden loss (journal 2609).
+@pytest.mark.parametrize("seed", [*range(6), 10])
 def test_a_store_holds_what_its_history_says(cluster, tmp_path, seed):
     draw = random.Random(seed)
     model = Model(tmp_path, "out" if seed % 3 else "out.icechunk", cluster, draw)

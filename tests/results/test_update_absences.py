@@ -48,7 +48,24 @@ def test_a_chunk_that_a_shard_of_a_repository_has_lost(update, tmp_path):
         update(gridshift.source(source, absent_chunks="fill").t2m)
 
 
-@pytest.mark.xfail(reason="the old chunk's values are unknown", raises=gridshift.GridshiftError)
-def test_a_source_may_get_smaller_chunks_of_which_some_are_empty(update, tmp_path):
-    for rows in (4, 1):
-        update(filled(DATA.where(DATA.lat != DATA.lat[0]), tmp_path / "in", rows))
+OCEAN = DATA.where((DATA.lat != DATA.lat[0]) & (DATA.lon != DATA.lon[0]))
+
+
+@pytest.mark.parametrize("days", [30, 40])
+@pytest.mark.parametrize("outage", [slice(0), slice(10, 20)], ids=str)
+def test_a_source_may_get_smaller_chunks_of_which_some_are_empty(update, tmp_path, days, outage):
+    data = OCEAN.copy(deep=True)
+    data.t2m[outage] = np.nan
+    update(filled(data.isel(time=slice(days)), tmp_path / "in"))
+    assert update(filled(data, tmp_path / "in", rows=1)).t2m.equals(data.t2m)
+
+
+@pytest.mark.parametrize("days", [30, 40])
+@pytest.mark.parametrize("lost", [np.s_[10:20, 1], np.s_[:, 1], np.s_[:10], np.s_[20:]], ids=str)
+def test_smaller_chunks_hide_no_lost_one(update, tmp_path, days, lost):
+    data = OCEAN.where(OCEAN.lon > OCEAN.lon[2])
+    before = update(filled(data.isel(time=slice(days)), tmp_path / "in")).load()
+    data.t2m[lost] = np.nan
+    with pytest.raises(gridshift.GridshiftError, match="lose data"):
+        update(filled(data, tmp_path / "in", rows=1))
+    assert gridshift.open(tmp_path / "out", partial=True).t2m.equals(before.t2m)

@@ -372,17 +372,31 @@ def test_a_chunk_that_is_lost_after_the_planning_is_not_filled(new_cluster, s3, 
     assert xr.open_zarr(s3.path(dest)).t2m.equals(DATA.t2m.resample(time="YS").max())
 
 
-@pytest.mark.xfail(reason="it passes for weights", raises=pytest.fail.Exception)
-def test_an_xarray_operand_along_time_alone_is_a_source_too(cluster, tmp_path):
+@pytest.mark.parametrize("lost", [range(365), [700], [1460]], ids=["first", "middle", "last"])
+@pytest.mark.parametrize(
+    "combine",
+    [lambda t2m, index: t2m - index, lambda t2m, index: t2m.weighted(index).mean("time")],
+    ids=["difference", "weights"],
+)
+def test_an_xarray_operand_along_time_alone_is_a_source_too(cluster, tmp_path, combine, lost):
     t2m, index = stored(DATA, tmp_path / "in"), DATA.t2m.mean(["lat", "lon"])
-    update(cluster, dest := tmp_path / "out", t2m - index)
-    check_is_refused(cluster, dest, t2m - index[365:], "xarray operand")
+    update(cluster, dest := tmp_path / "out", combine(t2m, index))
+    check_is_refused(cluster, dest, combine(t2m, index.drop_isel(time=lost)), "xarray operand")
 
 
-IS_TOO_LATE = pytest.mark.xfail(reason="the new documents are staged by then", raises=KeyError)
+def test_a_series_of_xarray_that_is_concatenated_is_a_source_too(cluster, tmp_path):
+    recent, early = stored(DATA, tmp_path / "in")[50:, 0, 0], DATA.t2m[:50, 0, 0]
+    update(cluster, dest := tmp_path / "out", gridshift.concat([early, recent], "time"))
+    check_is_refused(cluster, dest, gridshift.concat([early[5:], recent], "time"), "xarray operand")
 
 
-@pytest.mark.parametrize("is_killed", [True, pytest.param(False, marks=IS_TOO_LATE)])
+def test_a_window_may_slide_along_an_operand_that_lags(cluster, tmp_path):
+    t2m, index = stored(DATA, tmp_path / "in"), DATA.t2m.mean(["lat", "lon"])
+    for first in (0, 100):
+        update(cluster, tmp_path / "out", t2m[first : first + 400] - index[: first + 390])
+
+
+@pytest.mark.parametrize("is_killed", [True, False])
 def test_an_attribute_that_is_set_during_the_last_step_stays(s3, tmp_path, is_killed):
     source, dest = write(DATA, tmp_path / "in", {"time": 365}), f"{s3.bucket()}/out"
     command = ("run", str(source), dest, *YEARLY, "--update")

@@ -81,4 +81,4 @@ pub use source::{
 };
 pub use synthetic::{SynthOptions, Synthetic, write_synthetic};
 pub use zarr::write::{read_back::ResultReader, user_attributes::UserAttributes};
-pub use zarr::{IntermediateArray, ZarrSink};
+pub use zarr::{IntermediateArray, ZarrSink, extended_files};

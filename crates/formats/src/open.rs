@@ -153,7 +153,9 @@ async fn open_unless_set(
                     return Ok(opened(Box::new(catalog)));
                 }
                 (FileFormat::Json, keys) => kerchunk::json::open(&objects, &keys[0], "").await?,
-                (FileFormat::ZippedZarr, [key]) => zipped_zarr::open(&objects, key, group).await?,
+                (FileFormat::ZippedZarr, [key]) => {
+                    zipped_zarr::open(&objects, key, group, query).await?
+                }
                 (FileFormat::ZippedZarr, keys) => {
                     return Ok(Opened::Set(
                         keys.iter().map(|key| objects.address(key).join(group)).collect(),

@@ -4,11 +4,12 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
-use gridshift_storage::{ObjectReader, key_in, with_retries};
+use gridshift_storage::{BOOKKEEPING, Destination, ObjectReader, key_in, with_retries};
+use object_store::{ObjectStoreExt, memory::InMemory};
 use parking_lot::Mutex;
 
 use crate::{
-    Result, SourceError,
+    CatalogQuery, Result, SourceError,
     files::{FileBlocks, zip},
     kerchunk::is_document,
     virtual_zarr::{ChunkName, Reference, References, Target, VirtualStore},
@@ -28,7 +29,12 @@ struct ZipReferences {
 }
 
 /// The `group` of the store in the zip file `key`. The store may lie in a folder of that.
-pub(crate) async fn open(objects: &ObjectReader, key: &str, group: &str) -> Result<VirtualStore> {
+pub(crate) async fn open(
+    objects: &ObjectReader,
+    key: &str,
+    group: &str,
+    query: &CatalogQuery,
+) -> Result<VirtualStore> {
     let (file, address) = (FileBlocks::open(objects, key).await?, objects.address(key));
     let members = zip::members(&file).await?.unwrap_or_default();
     let documents = || members.iter().filter(|member| is_document(&member.name));
@@ -41,6 +47,15 @@ pub(crate) async fn open(objects: &ObjectReader, key: &str, group: &str) -> Resu
     {
         let problem = format!("the zip file {address} holds two Zarr stores, {root} and {other}");
         return Err(SourceError::file_set(&address, problem));
+    }
+    let claim_key = key_in(BOOKKEEPING, "claim.json");
+    let claim = members.iter().find(|member| member.name == key_in(root, &claim_key));
+    if let Some(claim) = claim.filter(|_| query.refuses_old_results()) {
+        let (records, bytes) = (Arc::new(InMemory::new()), claim.read(&file).await?);
+        records.put(&claim_key.into(), bytes.into()).await.expect("it is memory");
+        if matches!(Destination::new(records, address.clone()).is_old().await, Ok(true)) {
+            return Err(SourceError::OldResult(address).into());
+        }
     }
     let (folder, mut reads) = (key_in(root, group).trim_end_matches('/').to_owned(), Vec::new());
     for member in documents().filter(|member| member.name.starts_with(&folder)) {

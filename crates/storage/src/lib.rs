@@ -47,7 +47,10 @@ pub use commit::{
     RecordBudget, ResultFile, ResultMetadata, Slot, Staged, SubShuffleReport, UnfinishedUpdate,
     VerifyReport, WriteMode, is_bookkeeping,
 };
-pub use commit::{ChunkFile, EditBase, Head, Patch, RepositoryFiles, UpdateBase, chunks_digest};
+pub use commit::{
+    ChunkFile, EditBase, Head, Patch, ReplacedFile, RepositoryFiles, UnknownGaps, UpdateBase,
+    chunks_digest,
+};
 pub use error::{Error, Fence, Result, is_bucket_full};
 pub use fs::{
     acl::{self, Reader},

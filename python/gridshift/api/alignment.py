@@ -10,6 +10,7 @@ import numpy as np
 import xarray as xr
 
 from gridshift.api import cell_bounds, label_notes
+from gridshift.api.cuts import noting_cuts
 from gridshift.api.indexers import as_names
 from gridshift.api.lineage import have_a_common_lineage
 from gridshift.api.reindex import (
@@ -87,6 +88,9 @@ def with_common_labels(
                 changed[at] = changed[at]._with_coordinates(
                     {dim: new[dim] for dim in bounds}, bounds
                 )
+    for at, array, wanted in zip(places, arrays, labels, strict=True):
+        if not isinstance(array, Reindexing) and join != "override":
+            changed[at] = noting_cuts(changed[at], array, frames, wanted)
     return tuple(changed.get(at, operand) for at, operand in enumerate(objects))
 
 

@@ -13,6 +13,7 @@ import numpy as np
 import xarray as xr
 
 from gridshift.api import alignment, cell_bounds, logical_plan
+from gridshift.api.cuts import cutting
 from gridshift.api.dataset import DataArray, Dataset, Lazy, as_lazy
 from gridshift.api.operands import LITERAL_NAME, literal
 from gridshift.api.reindex import (
@@ -164,6 +165,8 @@ def _pinned(part: Any, labels: xr.Dataset) -> Any:
 
 
 def _lazy(part: Any) -> Any:
+    for dim in part.dims if isinstance(part, xr.DataArray | xr.Dataset) else ():
+        part = cutting(part, dim, [[0, part.sizes[dim]]])
     if isinstance(part, xr.DataArray):
         return DataArray._of({LITERAL_NAME: literal(part)})
     return as_lazy(part)

@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import copy
 import importlib
+import itertools
 import re
 import threading
 from collections.abc import Iterator, Mapping
@@ -17,6 +18,9 @@ import xarray as xr
 from gridshift import stores
 from gridshift.api.lazy_files import place_holding
 from gridshift.api.logical_plan import with_all_inputs
+from gridshift.api.origins import origin_of
+from gridshift.edit.conversions import Conversion
+from gridshift.edit.history import finished_here
 from gridshift.edit.meaning import CHECKED_ELSEWHERE
 from gridshift.edit.opened import Opened
 from gridshift.edit.region import Edit
@@ -52,8 +56,10 @@ def edit_store(
                 if not (target := _whole_store(location)):
                     raise
 
+    known_edits = _edits_before_copy(lazy, location)
+
     def plan(target: Target) -> NewData:
-        return _new_data(lazy, target, options, cluster, running)
+        return _new_data(lazy, target, options, cluster, running, known_edits)
 
     return write(edit, plan, target or Target.open(location))
 
@@ -80,6 +86,7 @@ def _new_data(
     options: Mapping[str, Any],
     cluster: Cluster,
     running: Mapping[str, Any],
+    known_edits: frozenset[str] | None,
 ) -> NewData:
     if (options.get("zarr_format") or target.zarr_format) != target.zarr_format:
         raise RequestRefused(f"{target.location} has zarr_format={target.zarr_format}")
@@ -103,8 +110,28 @@ def _new_data(
     sources = {node.fields.get("source") or lazy._source for node in nodes if node.op == "scan"}
     inside = {source for source in sources if _lies_in(source, target.location)}
     reads_target = bool(inside) or any(_matches(source, target.location) for source in sources)
+    scanned = (node.fields["variables"] for node in nodes if node.op == "scan")
+    changes_input = reads_target and not requested.isdisjoint(itertools.chain(*scanned))
     reads_others = inside != sources
-    return NewData(lazy._source + plan, requested, planned, compute, reads_target, reads_others)
+    conversions = {name: Conversion.behind(own.node) for name, own in lazy._written.items()}
+    return NewData(
+        lazy._source + plan,
+        requested,
+        planned,
+        compute,
+        reads_target,
+        changes_input,
+        reads_others,
+        conversions,
+        known_edits,
+    )
+
+
+def _edits_before_copy(lazy: Any, location: str) -> frozenset[str] | None:
+    """See `NewData.edits_before_copy`."""
+    origins = map(origin_of, with_all_inputs(variable.node for variable in lazy._written.values()))
+    copies = [origin.edits for origin in origins if origin and origin.lies_in(location)]
+    return frozenset.intersection(*copies) | finished_here.call_ids if copies else None
 
 
 def _with_ranges_applied(lazy: Any, planned: Mapping[str, bytes], target: Target) -> Any:

@@ -85,6 +85,7 @@ def from_xarray(
                 f"{str(reason).splitlines()[0]}\n"
                 "  Pass it as it was opened, and change it afterwards. Or load it, or store it."
             ) from None
+        origins = {key: own.about_to_be_read() for key, own in origins.items()}
         lazy = source(_copy(data.drop_vars(numbers), temp_store))
         lazy = lazy._changed(lambda key, variable: _with_coding(variable, data[key].attrs))
     noted = {

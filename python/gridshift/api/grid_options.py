@@ -18,13 +18,13 @@ from collections.abc import Hashable, Iterable, Mapping, Sequence
 from typing import Any
 
 import numpy as np
-from numcodecs import Zstd  # type: ignore[import-untyped]
 
 from gridshift import engine, stores
 from gridshift.api import logical_plan, sparse
 from gridshift.api.logical_plan import Node
 from gridshift.api.operands import holding
 from gridshift.api.variable import Variable
+from gridshift.coordinate_chunks import coordinate_numbers
 from gridshift.errors import GridshiftError, RequestRefused
 from gridshift.plain import AnyVariable, PlainDataset, PlainVariable
 from gridshift.weights.grids import Grid
@@ -68,7 +68,7 @@ class _Schema:
         ]
 
     def _chunk(self, name: str) -> bytes | None:
-        """A coordinate is one chunk in zstd, which is written with the metadata."""
+        """The first chunk of a coordinate, which is written with the metadata."""
         text = self._objects.get(f"{name}/c{'.0' * len(self._nodes[name]['shape'])}")
         return text and base64.b64decode(text)
 
@@ -77,9 +77,9 @@ class _Schema:
         attrs, dtype = dict(node.get("attributes", {})), str(node.get("data_type"))
         if attrs.keys() & _CODING or not dtype.startswith(("int", "uint", "float")):
             return None
-        values = np.empty(node["chunk_grid"]["configuration"]["chunk_shape"], dtype)
-        Zstd().decode(self._chunk(name), values.reshape(-1))
-        values = np.array(values[tuple(map(slice, node["shape"]))])
+        values = coordinate_numbers(
+            node, lambda key: base64.b64decode(self._objects[f"{name}/{key}"])
+        )
         if (fill := attrs.pop("_FillValue", None)) is not None and (
             not isinstance(fill, str) or (values == np.frombuffer(base64.b64decode(fill))).any()
         ):

@@ -38,6 +38,7 @@ _TYPES = frozenset(
 
 def literal(array: xr.DataArray, may_be_old_result: bool = False) -> Variable:
     """`array` as a variable that belongs to no source. The plan holds it, with its labels."""
+    from gridshift.api.cuts import CUTS
     from gridshift.api.old_results import check_is_not_old
     from gridshift.api.origins import Origin
 
@@ -48,10 +49,12 @@ def literal(array: xr.DataArray, may_be_old_result: bool = False) -> Variable:
         raise RequestRefused(f"{described} must hold numbers, not {array.size} of {array.dtype}")
     advice = "Drop its large coordinates, or store it and read that with gridshift.source."
     # Reading the values hides their files. Beside another array, an operand's chunks do not count.
-    origin = replace(Origin.of(array), chunks={})
+    origin = replace(Origin.of(array), chunks={}).about_to_be_read()
     variable = _literal(array.variable, array.coords.variables, described, advice)
     how, is_finite = str(array.attrs.get("cell_methods", "")), not np.isinf(array.values).any()
     node = origin.noted_on(replace(variable.node, cell_methods=how, is_finite=is_finite))
+    if array.ndim == 1 and (cuts := array.encoding.get(CUTS)):
+        node = replace(node, fields={**node.fields, "cuts": cuts})
     return replace(variable, node=node).squeezed([DUMMY_DIM])
 
 

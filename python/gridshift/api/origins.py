@@ -2,16 +2,21 @@
 
 from __future__ import annotations
 
+import contextlib
 import itertools
+import re
 from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass, replace
 from typing import Any
 
 import numpy as np
 import xarray as xr
+from zarr.storage import StorePath
 
 from gridshift.api.lazy_files import LazyFile, files_behind, place_holding
 from gridshift.api.logical_plan import NOTE, Node
+from gridshift.edit.history import call_ids_in
+from gridshift.edit.patch import read_document
 from gridshift.errors import DestinationInUse
 
 
@@ -23,6 +28,8 @@ class Origin:
     """From which it and its coordinates are read lazily, unless the engine reads those itself."""
     chunks: Mapping[str, int | str | None]
     """For each dimension that Dask cuts, the rule of `chunk` that cuts it alike, if any does."""
+    edits: frozenset[str] = frozenset()
+    """The edits that its Zarr stores had had when its values were read."""
 
     @classmethod
     def of(cls, array: xr.DataArray) -> Origin:
@@ -32,6 +39,27 @@ class Origin:
         chunks = {str(dim): _chunk_rule(own, array.indexes.get(dim)) for dim, own in cut.items()}
         variables = [array.variable, *array.coords.variables.values()]
         return cls(tuple(file for own in variables for file in files_behind(own._data)), chunks)
+
+    def about_to_be_read(self) -> Origin:
+        """This origin, with the edits that its stores have had so far."""
+        edits = set[str]()
+        stores = {id(own.store): own.store for own in self.files if isinstance(own, StorePath)}
+        for store, key in itertools.product(stores.values(), ("zarr.json", ".zattrs")):
+            with contextlib.suppress(
+                Exception
+            ):  # Each library has its own errors for a lacking key.
+                edits |= call_ids_in(str(read_document(store, key)))
+        return replace(self, edits=frozenset(edits))
+
+    def lies_in(self, location: str) -> bool:
+        """Whether some of the values come from the Zarr store or the repository at `location`."""
+        arrays = (own for own in self.files if isinstance(own, StorePath))
+        places = (
+            getattr(own.store, "location", own)
+            for own in arrays
+            if not re.search("https?://", str(own))
+        )
+        return place_holding(places, [location]) is not None
 
     def noted_on(self, node: Node) -> Node:
         return replace(node, fields={**node.fields, NOTE: self})

@@ -7,6 +7,7 @@ from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 from functools import cached_property
 
+import numpy as np
 import xarray as xr
 from zarr.abc.store import Store
 
@@ -19,6 +20,7 @@ from gridshift.result.store import DATE_KEYS, StoredResult
 
 _NAMING = (*LABELS, "ancillary_variables", "coordinates")
 """The attributes that may name an array which is renamed."""
+_MAX_SAMPLE_ELEMENTS = 1 << 20
 
 
 @dataclass(frozen=True)
@@ -63,6 +65,15 @@ class Opened:
 
     def coding(self, name: str) -> Coding:
         return Coding.of(name, self.decoded, self.stored)
+
+    def sample(self, name: str, is_decoded: bool = False) -> np.ndarray:
+        """The last numbers of the array `name`, which are all of a small one."""
+        variable = (self.decoded if is_decoded else self.stored).variables[name]
+        for dim in variable.dims:
+            if variable.size > _MAX_SAMPLE_ELEMENTS:
+                kept = max(1, variable.sizes[dim] * _MAX_SAMPLE_ELEMENTS // variable.size)
+                variable = variable.isel({dim: slice(-kept, None)})
+        return np.asarray(variable.values)
 
     def named_like(self, old: Opened, requested: Collection[str]) -> Opened:
         """This result, with the names that `old` has for its bounds, grid mappings and counts."""

@@ -33,6 +33,8 @@ class Patch(BasicStore):
         """The keys that get an object of the new result as it is, each with that object's key."""
         self.unread = set[str]()
         """The keys whose objects are replaced whole. They are not read, so a lost one is mended."""
+        self.rewritten_arrays = set[str]()
+        """The arrays in which values are replaced, and not only added."""
 
     def with_read_only(self, read_only: bool = False) -> Patch:
         view = copy.copy(self)
@@ -63,6 +65,11 @@ class Patch(BasicStore):
         """The patch as the engine takes it. `result` is the location of the new result."""
         return {
             "documents": [key for key in self._written if key.endswith(DOCUMENTS)],
+            "rewritten": [
+                key
+                for key in (*self._written, *self.taken)
+                if key.partition("/")[0] in self.rewritten_arrays and not key.endswith(DOCUMENTS)
+            ],
             "seen": self._seen,
             "folders": {
                 result: self.taken,

@@ -18,8 +18,6 @@ class Unfinished:
 
     line: str
     """Its line of `history`."""
-    attrs: dict[str, Any]
-    """The attributes that the root had before the edit was finished or given up."""
 
     @classmethod
     def find(cls, store: Store) -> Unfinished | None:
@@ -35,9 +33,7 @@ class Unfinished:
             if (number := record(f"{folder}/{current}.next")) != current and "edit" in (
                 _names(store, f"__gridshift/{folder}/{number}")
             ):
-                root = read_document(store, "zarr.json")
-                attrs = root.get("attributes") if root else read_document(store, ".zattrs")
-                return cls(record(f"{folder}/{number}/update.json")["description"], attrs or {})
+                return cls(record(f"{folder}/{number}/update.json")["description"])
         return None
 
 

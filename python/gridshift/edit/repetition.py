@@ -19,7 +19,7 @@ def mark(identity: str, call_id: str) -> str:
 
 def find_mark(target: Target, identity: str) -> str | None:
     """A mark in `target` whose identity matches the regular expression `identity`."""
-    found = re.search(rf"\[(unreported|abandoned) {identity} \w+\]", target.root)
+    found = re.search(rf"\[(unreported|abandoned|doubtful) {identity} \w+\]", target.root)
     return found[0] if found else None
 
 
@@ -31,4 +31,4 @@ def take_mark(target: Target, taken: str, replacement: str) -> Target:
             if taken in str(attrs.get("history")):
                 attrs["history"] = attrs["history"].replace(taken, replacement)
 
-    return target.changed(replace, "gridshift: note that an edit has been reported")
+    return target.changed(replace, f"gridshift: note that {taken} is {replacement}")

@@ -27,7 +27,6 @@ from gridshift.errors import RequestRefused
 _MAX_BLOCK_BYTES = 128 << 20
 """A block has as many of the store's files as one file of the new data spans, up to this size."""
 _MAX_BYTES_AT_ONCE = 1 << 30
-_MAX_SAMPLE_ELEMENTS = 1 << 20
 
 
 def check_fits(placement: Placement, new: Opened, old: Opened, append_dim: str | None) -> None:
@@ -59,12 +58,14 @@ def splice(patch: Patch, placement: Placement, new: Opened, old: Opened) -> None
     for name in placement.written:
         region = {dim: placement.region[dim] for dim in old.stored.variables[name].dims}
         target, document = _grown(patch, name, [span.stop for span in region.values()])
+        if all(span.start < old.stored.sizes[dim] for dim, span in region.items()):
+            patch.rewritten_arrays.add(name)
         is_same = old.coding(name).is_same_as(new.coding(name))
         if not (is_same and name not in new.paths and _take(patch, target, region, new)):
             # xarray leaves a source's valid range on what it derives, where it means nothing.
             coding = old.coding(name)
             checks_range = coding.has_range_beyond(new.coding(name)) and coding.keeps_to_range(
-                _sample(Opened.any_store(patch.base).stored.variables[name])
+                Opened.any_store(patch.base).sample(name)
             )
             patch.unread.update(_covered_keys(target, region))
             _write(target, region, new, coding, lossy_codecs(document), checks_range)
@@ -142,15 +143,6 @@ def _write(
     fitting = _MAX_BYTES_AT_ONCE // (8 * math.prod(shape))
     with ThreadPoolExecutor(max(1, min(fitting, len(os.sched_getaffinity(0))))) as threads:
         list(threads.map(write, blocks))
-
-
-def _sample(variable: xr.Variable) -> np.ndarray:
-    """The last numbers of `variable`, which are all of a small one."""
-    for dim in variable.dims:
-        if variable.size > _MAX_SAMPLE_ELEMENTS:
-            kept = max(1, variable.sizes[dim] * _MAX_SAMPLE_ELEMENTS // variable.size)
-            variable = variable.isel({dim: slice(-kept, None)})
-    return np.asarray(variable.values)
 
 
 def _write_and_read_back(

@@ -54,25 +54,31 @@ class Target:
         target = cls._open(location)
         if unfinished is None or target.store is None:
             return target
-        return target.changed(partial(target._recover, unfinished), "gridshift: recover an edit")
+        if target.finished:
+            return target.changed(partial(target._doubt, unfinished), "gridshift: recover an edit")
+        if target.version:
+            return target
+        return target.changed(partial(target._give_up, unfinished), "gridshift: recover an edit")
 
-    def _recover(self, unfinished: Unfinished, patch: Patch) -> None:
-        """Keeps the attributes that were added since an edit, and ends one that was given up."""
+    def _doubt(self, finished: Unfinished, patch: Patch) -> None:
+        """Notes that a call which was interrupted as it reported its edit may not have returned."""
+        if marks := re.search(r"\[unreported (\w+ \w+)\] is (\[.* by \w+\])$", finished.line):
+            with patch.root_attributes(self.zarr_format) as attrs:
+                if marks[2] in str(attrs.get("history")) and marks[1] not in attrs["history"]:
+                    doubtful = f"{marks[2]} [doubtful {marks[1]}]"
+                    attrs["history"] = attrs["history"].replace(marks[2], doubtful)
+
+    def _give_up(self, unfinished: Unfinished, patch: Patch) -> None:
+        """Notes that an edit was given up, and makes the store's documents agree."""
         call = re.search(r"\(edit \w+ of [^\n]*$", unfinished.line)
         with patch.root_attributes(self.zarr_format) as attrs:
-            if self.finished:
-                attrs |= {key: own for key, own in unfinished.attrs.items() if key not in attrs}
-            elif call and self.version is None and call[0].split()[1] not in str(attrs):
-                line = (
-                    call[0]
-                    .replace("(edit", "gridshift (gave up")
-                    .replace("[unreported", "[abandoned")
-                )
-                attrs["history"] = f"{attrs.get('history', '')}\n{line}".lstrip()
-            else:
+            if not call or call[0].split()[1] in str(attrs):
                 return
-        if not self.finished:
-            complete_documents(patch, self.zarr_format)
+            line = (
+                call[0].replace("(edit", "gridshift (gave up").replace("[unreported", "[abandoned")
+            )
+            attrs["history"] = f"{attrs.get('history', '')}\n{line}".lstrip()
+        complete_documents(patch, self.zarr_format)
 
     def changed(self, change: Callable[[Patch], None], description: str) -> Target:
         """Makes `change` to some documents until it finds nothing to do, and returns that state."""

@@ -21,6 +21,8 @@ from zarr.core.buffer import default_buffer_prototype
 from zarr.core.sync import collect_aiterator, sync
 
 from gridshift import engine
+from gridshift.edit import history
+from gridshift.edit.conversions import Conversion, check_units
 from gridshift.edit.links import all_linked
 from gridshift.edit.opened import Opened
 from gridshift.edit.patch import Patch
@@ -56,7 +58,12 @@ class NewData:
     compute: Callable[[], contextlib.AbstractContextManager[str]]
     """Runs the job, and gives the location of its result, which is removed afterwards."""
     reads_target: bool
+    changes_input: bool
+    """Whether it reads a variable of the store that it also writes."""
     reads_others: bool
+    conversions: Mapping[str, Conversion | None]
+    edits_before_copy: Collection[str] | None
+    """If the request holds values that xarray has read from the store, the edits that they have."""
 
 
 @dataclass(frozen=True)
@@ -77,9 +84,17 @@ def write(edit: Edit, plan: Callable[[Target], NewData], target: Target) -> xr.D
     while True:
         call_id = secrets.token_hex(8)
         target, snapshot, own_mark = _apply(edit, plan, target, call_id)
+        history.finished_here.call_ids.add(call_id)
         if own_mark is None:
             return target.dataset(snapshot)
-        target = take_mark(Target.open(target.location), own_mark, f"[reported by {call_id}]")
+        try:
+            target = take_mark(Target.open(target.location), own_mark, f"[reported by {call_id}]")
+        except Exception as error:  # Each library has its own errors for a store that is out.
+            raise GridshiftError(
+                f"{target.location} has been changed as asked, and has failed afterwards\n"
+                "  Do not make this call again, which could apply it twice. The next call that "
+                "changes the store, or has it as its source, tidies up."
+            ) from error
         if not re.search(rf"\[{call_id} repeated by \w+\]", target.root):
             return target.dataset()
 
@@ -162,7 +177,7 @@ def _compute(
     # A selection's pin changes with any append.
     request = _digest(re.sub(r'"digest": "\w+"', "", f"{edit} {data.request}").encode())
     # An edit that reads its store has changed its own input, so it cannot be told by its values.
-    earlier = find_mark(target, request + r"\w+") if data.reads_target else None
+    earlier = find_mark(target, request + r"\w+") if data.changes_input else None
     if earlier and earlier.startswith("[abandoned"):
         take_mark(target, earlier, "[reported]")
         raise _UnclearRepetition(
@@ -170,6 +185,17 @@ def _compute(
             f"written to {target.location}. It may have changed some values, or all\n"
             "  Check them. The same call again would change those a second time."
         )
+    _check_is_not_in_doubt(target, earlier)
+    if earlier and edit.append_dim is None:
+        planned = Opened.result(store_of(data.planned))
+        placement, _, old = _place(edit, planned, data.variables, target)
+        if not history.is_last_edit_of(placement, str(old.stored.attrs.get("history")), earlier):
+            take_mark(target, earlier, "[reported]")
+            raise _UnclearRepetition(
+                f"an interrupted call with this request was finished in {target.location}, which "
+                "has been changed since. Nothing was written now\n  The same call again changes "
+                "the new values, and the earlier ones a second time."
+            )
     if earlier and not data.reads_others and _takes_over(target, earlier):
         return None
     if not interrupted:  # An append that is repeated would be refused for its own labels.
@@ -177,12 +203,13 @@ def _compute(
     location = results.enter_context(data.compute())
     new = Opened.result(store := store_of(location))
     # Any other edit can be made twice without harm.
-    is_compared = edit.append_dim is not None or data.reads_target
-    needs_mark = data.reads_target or (is_compared and edit.append_dim not in new.stored.variables)
+    is_compared = edit.append_dim is not None or data.changes_input
+    needs_mark = data.changes_input or (is_compared and edit.append_dim not in new.stored.variables)
     values = _digest(f"{edit} {_file_digests(store) if is_compared else ''}".encode())
     if not needs_mark and is_compared and interrupted.endswith(values):
         return None
     same = find_mark(target, r"\w+" + values) if needs_mark else None
+    _check_is_not_in_doubt(target, same)
     if same and same.startswith("[unreported") and _takes_over(target, same):
         return None
     if earlier and data.reads_others:
@@ -193,6 +220,16 @@ def _compute(
             "Make it again only if it is to be applied a second time, as with new input."
         )
     return _Computed(data, location, new, request + values, needs_mark)
+
+
+def _check_is_not_in_doubt(target: Target, earlier: str | None) -> None:
+    """Refuses once to repeat the edit with the mark `earlier`, if its call may have returned."""
+    if earlier and earlier.startswith("[doubtful"):
+        take_mark(target, earlier, "[reported]")
+        raise _UnclearRepetition(
+            f"an equal call, which was interrupted at its very end, has been applied to "
+            f"{target.location}\n  Make this call again only if it is to be applied a second time."
+        )
 
 
 def _takes_over(target: Target, earlier: str) -> bool:
@@ -224,6 +261,10 @@ def _patch(edit: Edit, computed: _Computed, target: Target, folder: str, call_id
     if root_of(patch, target.zarr_format) != target.root:
         raise _busy(target)
     placement, new, old = _place(edit, new, computed.data.variables, target, patch)
+    if (known := computed.data.edits_before_copy) is not None:
+        history.check_undoes_no_edit(placement, str(old.stored.attrs.get("history")), known)
+    for name in computed.data.conversions.keys() & placement.written:
+        check_units(name, computed.data.conversions[name], new, old, patch.base)
     splice(patch, placement, new, old)
     description = _history_line(placement, new, call_id)
     description += f" {mark(computed.identity, call_id)}" * computed.needs_mark
@@ -260,8 +301,7 @@ def _place(
 
 def _history_line(placement: Placement, new: Opened, call_id: str) -> str:
     command = (new.stored.attrs.get("history") or "gridshift").splitlines()[-1]
-    spans = (f"{dim}={span.start}:{span.stop}" for dim, span in placement.region.items())
-    return f"{command} (edit {call_id} of {', '.join(spans)})"
+    return f"{command} {history.describe(placement, call_id)}"
 
 
 def _add_attributes(

@@ -12,9 +12,9 @@ from typing import Any
 import numpy as np
 import xarray as xr
 import zarr
-from numcodecs import Zstd  # type: ignore[import-untyped]
 from zarr.storage import StorePath
 
+from gridshift.coordinate_chunks import coordinate_numbers
 from gridshift.engine import Report
 from gridshift.engine.progress import progress_bar
 from gridshift.engine.resident import Engine, EngineEnded, asking
@@ -107,13 +107,10 @@ def opened(
 
 
 def _coordinate(objects: Mapping[str, bytes], path: str, node: dict[str, Any]) -> np.ndarray:
-    """A coordinate is one chunk in zstd. Zarr's own reader takes a millisecond for each."""
     if not str(node["data_type"]).startswith(("int", "uint", "float")):
         array = zarr.Array.from_dict(StorePath(store_of(objects), path), node)
         return np.asarray(array[...], array.dtype)
-    values = np.empty(node["chunk_grid"]["configuration"]["chunk_shape"], node["data_type"])
-    Zstd().decode(objects[f"{path}/c{'.0' * values.ndim}"], values.reshape(-1))
-    return np.array(values[tuple(map(slice, node["shape"]))])
+    return coordinate_numbers(node, lambda chunk: objects[f"{path}/{chunk}"])
 
 
 def _in_order(laid_out: _Values, dims: Sequence[str]) -> np.ndarray:

@@ -65,16 +65,11 @@ def a_new_result_is_absent_or_final(record: Record) -> Cases:
 
 
 def each_value_is_old_or_new(record: Record) -> Cases:
-    """60, 65. In plain Zarr a reader may meet some of each, but nothing else."""
+    """60, 65. In plain Zarr a reader may be refused meanwhile, but never meets some of each."""
     for look, old, new, words in looks(record, "update", "region", "add"):
         if look["steady"] and not is_repository(look):
-            others = {
-                key: value
-                for key, value in look["corners"].items()
-                if value not in (old["corners"].get(key), new["corners"].get(key))
-            }
-            is_unreadable = look["opened"] and look["error"]
-            yield not others and not is_unreadable, f"{words}, with {list(others.items())[:3]}"
+            found = look["corners"].items()
+            yield any(found <= result["corners"].items() for result in (old, new)), words
 
 
 def an_append_is_whole_or_absent(record: Record) -> Cases:

@@ -37,6 +37,8 @@ struct PatchFile {
     request: u128,
     description: String,
     documents: BTreeSet<String>,
+    #[serde(default)]
+    rewritten: BTreeSet<String>,
     seen: BTreeMap<String, Option<u128>>,
     /// By folder, the keys in DEST, each with its key in that folder.
     folders: BTreeMap<String, BTreeMap<String, String>>,
@@ -71,7 +73,7 @@ impl EditCommand {
 fn read_patch(plan: PathBuf) -> Result<Patch> {
     let file: PatchFile = serde_json::from_slice(&std::fs::read(plan)?)?;
     let mut patch = Patch::new(file.base, file.request, file.description);
-    (patch.documents, patch.seen) = (file.documents, file.seen);
+    (patch.documents, patch.rewritten, patch.seen) = (file.documents, file.rewritten, file.seen);
     for (folder, keys) in file.folders {
         patch.add(destination(&folder.parse()?)?, keys);
     }

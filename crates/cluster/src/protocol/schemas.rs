@@ -11,7 +11,10 @@ use gridshift_schema::{
 use crate::{
     JobStatus,
     auth::Grants,
-    coordinator::{declarations::DeclarationList, jobs::PlanRequest},
+    coordinator::{
+        declarations::DeclarationList,
+        jobs::{FindExtensions, PlanRequest},
+    },
     election::Lease,
     protocol::{
         CheckStoreAccess, ClientRequest, FetchAttempt, FetchTrace, PollCoordinator, Relay,
@@ -39,6 +42,7 @@ fn messages() {
         with_call::<super::HandOver>,
         with_call::<super::WatchStore>,
         with_call::<PlanRequest>,
+        with_call::<FindExtensions>,
         with_call::<crate::dashboard::thumbnails::layout::ThumbnailLayout>,
     ];
     let declared_in =

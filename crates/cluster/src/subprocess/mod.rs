@@ -8,7 +8,10 @@ use gridshift_runtime::{Rpc, subprocess};
 use gridshift_shuffle::SourceCheck;
 
 pub(crate) use self::decoder::read_in_child;
-use crate::{coordinator::jobs::PlanRequest, dashboard::thumbnails::layout::ThumbnailLayout};
+use crate::{
+    coordinator::jobs::{FindExtensions, PlanRequest},
+    dashboard::thumbnails::layout::ThumbnailLayout,
+};
 
 /// Does what the node asks for on stdin. It limits the whole process, which must do nothing else.
 pub fn run_subprocess() -> io::Result<()> {
@@ -21,6 +24,9 @@ pub fn run_subprocess() -> io::Result<()> {
     }
     if let Some(map) = ThumbnailLayout::decode_request(&request) {
         return subprocess::respond(&map);
+    }
+    if let Some(call) = FindExtensions::decode_request(&request) {
+        return subprocess::respond(&call);
     }
     subprocess::respond(&SourceCheck::decode_request(&request).ok_or(io::ErrorKind::InvalidData)?)
 }

@@ -110,6 +110,7 @@ pub(crate) fn of_labels(dim: &str, dataset: &Dataset) -> Result<Literal, Invalid
         values: LiteralValues::Numbers { dtype, data, attributes: Attributes::new() },
         coordinates: BTreeMap::new(),
         coordinate_dims: BTreeMap::new(),
+        cuts: Vec::new(),
     })
 }
 

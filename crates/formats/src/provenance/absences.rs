@@ -7,7 +7,7 @@ use gridshift_grid::{
     index::{length, product, ravel, unravel},
 };
 use gridshift_plan::AbsentChunks;
-use gridshift_storage::{Location, StoreProvider, Version, with_retries};
+use gridshift_storage::{Location, StoreProvider, UnknownGaps, Version, with_retries};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{
     label_set::{compress, decompress},
     runs::Runs,
-    sources::{Selection, length_along},
+    sources::{Selection, SourceVariable, length_along},
 };
 use crate::{Catalog, Result, SourceArray};
 
@@ -92,6 +92,13 @@ fn grids(dataset: &Dataset, name: &str, selection: &Selection, found: &mut Vec<C
     }
 }
 
+/// The shape of the first stored chunk of the variable `name`.
+pub(super) fn chunk_shape(dataset: &Dataset, name: &str) -> Vec<u64> {
+    let name = dataset.concatenations.get(name).map_or(name, |joined| &joined.parts[0]);
+    let axes = dataset.variables[name].chunks.iter();
+    axes.map(|chunks| if chunks.count() == 0 { 0 } else { length(&chunks.range(0)) }).collect()
+}
+
 fn chunks_of(runs: &Runs, chunks: &AxisChunks) -> Vec<(u64, Range<u64>)> {
     let mut all: Vec<(u64, Range<u64>)> = Vec::new();
     for (first, indices) in runs.iter() {
@@ -160,6 +167,22 @@ impl Absences {
     }
 }
 
+/// What a result has read of a variable whose absent chunks its update fills.
+pub(super) struct EarlierReading<'a> {
+    pub variable: &'a SourceVariable<'a>,
+    pub selection: Selection,
+    /// The dimension that has dates.
+    pub time: Option<String>,
+}
+
+/// The absent chunks of some [`EarlierReading`]s.
+pub(super) struct Gaps {
+    pub shares: UnknownGaps,
+    /// Whether steps at the end await their chunks while earlier ones lack theirs. Each chunk that has
+    /// come could then make up for one that is lost.
+    pub may_roll: bool,
+}
+
 /// Looks up which chunks of a catalog's variables are in their store, for a limited time.
 pub(super) struct ChunkSurvey<'a> {
     catalog: &'a dyn Catalog,
@@ -216,22 +239,51 @@ impl<'a> ChunkSurvey<'a> {
         }))
     }
 
-    /// The positions along `dim` at which the `selection` of the variable `name` has no chunk at all.
-    pub async fn empty_along(
+    /// How many elements the `selection` of the variable `name` lacks at each position along `dim`.
+    async fn absent_along(
         &mut self,
         name: &str,
         selection: &Selection,
         dim: &String,
-    ) -> Result<Runs> {
-        let mut empty = Vec::new();
+    ) -> Result<Vec<u64>> {
+        let mut absent = vec![0; selection[dim].len() as usize];
         for (grid, bitmap) in self.grids_with_absences(name, selection).await? {
-            let mut along: BTreeMap<_, _> = grid.axes[dim].iter().cloned().collect();
-            for number in (0..grid.count()).filter(|&number| !is_set(&bitmap, number)) {
-                along.remove(&grid.chunk(number)[dim].0);
+            for number in (0..grid.count()).filter(|&number| is_set(&bitmap, number)) {
+                let mut chunk = grid.chunk(number);
+                let (_, steps) = chunk.remove(dim).expect("a grid has the selection's dimensions");
+                let elements = product(chunk.values().map(|(_, positions)| length(positions)));
+                let own = absent.iter_mut().take(steps.end as usize).skip(steps.start as usize);
+                own.for_each(|count| *count += elements);
             }
-            empty.extend(along.into_values());
         }
-        Ok(Runs::union(empty))
+        Ok(absent)
+    }
+
+    /// Measures the gaps in what a result has `read`. `None` if there are none.
+    pub async fn gaps(&mut self, read: &[EarlierReading<'_>]) -> Result<Option<Gaps>> {
+        // Of the old and of the new selection: all elements, and the absent ones.
+        let (mut sums, mut is_regular, mut may_roll) = ([(0.0, 0.0); 2], true, false);
+        for EarlierReading { variable, selection, time } in read {
+            let Some(dim) = time.as_ref().or(selection.keys().next()) else { continue };
+            for (at, selection) in [selection, &variable.read].into_iter().enumerate() {
+                let all = product(selection.values().map(Runs::len));
+                if all == 0 || !selection.contains_key(dim) {
+                    continue;
+                }
+                let absent = self.absent_along(variable.qualified, selection, dim).await?;
+                sums[at].0 += all as f64;
+                sums[at].1 += absent.iter().sum::<u64>() as f64;
+                let per_step = all / absent.len() as u64;
+                let written = absent.iter().rposition(|&own| own < per_step).map_or(0, |at| at + 1);
+                if at == 0 && absent[..written].iter().any(|&own| own != absent[0]) {
+                    is_regular = false;
+                    may_roll |= time.is_some() && written < absent.len();
+                }
+            }
+        }
+        let [present_of_old, present_of_new] = sums.map(|(all, absent)| 1.0 - absent / all);
+        let shares = UnknownGaps { present_of_old, present_of_new, is_regular };
+        Ok((sums[0].1 > 0.0).then_some(Gaps { shares, may_roll }))
     }
 
     async fn grids_with_absences(

@@ -9,9 +9,10 @@ use gridshift_grid::Labels;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    absences::{Absences, ChunkSurvey},
+    absences::{Absences, ChunkSurvey, chunk_shape},
     label_set::{LabelSet, digest},
     runs::Runs,
+    series::Series,
     sources::{Selection, Sources},
 };
 use crate::Result;
@@ -24,6 +25,9 @@ const MAX_LABEL_BYTES: usize = 768 << 10;
 pub(super) struct Coverage {
     pub axes: Vec<CoveredAxis>,
     pub variables: Vec<CoveredVariable>,
+    /// The numbers of the axes of the [series](super::series) among the request's operands.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub series: Vec<usize>,
 }
 
 /// The fields are those of a [`SourceVariable`](super::sources::SourceVariable).
@@ -36,6 +40,9 @@ pub(super) struct CoveredVariable {
     pub axes: Vec<usize>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub absences: Vec<Absences>,
+    /// If absent chunks were filled, the shape of a chunk.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub chunk_shape: Vec<u64>,
 }
 
 /// The elements that were read along one dimension.
@@ -71,9 +78,10 @@ impl Coverage {
                 covered.extend(dim.map(|dim| (dim.into(), read)));
                 axes.push(number);
             }
-            let mut absences = Vec::new();
+            let (mut absences, mut shape) = (Vec::new(), Vec::new());
             if variable.fills {
                 absences = survey.absences(variable.qualified, &covered).await?;
+                shape = chunk_shape(sources.catalog.dataset(), variable.qualified);
             }
             let (name, address) = (variable.name.map(String::from), variable.address.clone());
             coverage.variables.push(CoveredVariable {
@@ -82,7 +90,12 @@ impl Coverage {
                 place: variable.place,
                 axes,
                 absences,
+                chunk_shape: shape,
             });
+        }
+        for Series { dim, dates, read, .. } in Series::all(sources) {
+            let number = coverage.add_axis(Some(dim), &[(dim, dates)], read);
+            coverage.series.push(number);
         }
         Ok(coverage)
     }

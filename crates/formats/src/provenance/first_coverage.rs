@@ -7,11 +7,10 @@ use gridshift_plan::split_qualified_name;
 use serde::Deserialize;
 
 use super::{
-    absences::ChunkSurvey,
+    absences::EarlierReading,
     runs::Runs,
     sources::{SourceVariable, Sources, length_along},
 };
-use crate::Result;
 
 #[derive(Deserialize)]
 pub(super) struct FirstCoverage {
@@ -67,30 +66,11 @@ impl Axis {
         }
         lost.first().map(|label| format!("no longer has {dim} = {label}"))
     }
-
-    /// Whether a step of `variable` has no chunk at all. Those at the end may never have been written.
-    async fn has_empty_step(
-        &self,
-        (sources, variable): (&Sources<'_>, &SourceVariable<'_>),
-        survey: &mut ChunkSurvey<'_>,
-    ) -> Result<bool> {
-        let steps =
-            (0..).zip(seconds(sources, variable, &self.dim)).filter(|(_, time)| self.has(*time));
-        let steps = Runs::union(steps.map(|(index, _)| index..index + 1));
-        let (count, mut selection) = (steps.len(), variable.read.clone());
-        selection.insert(self.dim.clone(), steps);
-        let empty = survey.empty_along(variable.qualified, &selection, &self.dim).await?;
-        Ok(empty.iter().any(|(_, positions)| positions.start == 0 || positions.end < count))
-    }
 }
 
 impl FirstCoverage {
     /// Describes the first part that `sources` lack.
-    pub async fn first_loss(
-        &self,
-        sources: &Sources<'_>,
-        survey: &mut ChunkSurvey<'_>,
-    ) -> Result<Option<String>> {
+    pub fn first_loss(&self, sources: &Sources<'_>) -> Option<String> {
         for name in self.variables.keys() {
             let own_name = Some(split_qualified_name(name).1);
             let namesakes: Vec<_> =
@@ -105,16 +85,31 @@ impl FirstCoverage {
                     self.lost_steps(sources, (name, axis), &namesakes)
                 };
                 if let Some(loss) = loss {
-                    return Ok(Some(format!("`{name}` {loss}")));
-                }
-                if let Some(same) = same.filter(|same| same.fills && !axis.spans.is_empty())
-                    && axis.has_empty_step((sources, same), survey).await?
-                {
-                    return Ok(Some(format!("`{name}` has no chunk for some of its steps")));
+                    return Some(format!("`{name}` {loss}"));
                 }
             }
         }
-        Ok(None)
+        None
+    }
+
+    /// The steps that were read of each variable that is filled now.
+    pub fn readings<'a>(&self, sources: &'a Sources<'a>) -> Vec<EarlierReading<'a>> {
+        let reading = |variable: &'a SourceVariable<'a>| {
+            let is_namesake = |name: &&String| Some(split_qualified_name(name).1) == variable.name;
+            let mut axes = self.axes_of(variable.qualified);
+            if axes.is_empty() {
+                axes = self.axes_of(self.variables.keys().find(is_namesake)?);
+            }
+            let (mut selection, mut time) = (variable.read.clone(), None);
+            for axis in axes.into_iter().filter(|axis| !axis.spans.is_empty()) {
+                let steps = (0..).zip(seconds(sources, variable, &axis.dim));
+                let steps = steps.filter(|(_, time)| axis.has(*time));
+                selection.insert(axis.dim.clone(), Runs::union(steps.map(|(at, _)| at..at + 1)));
+                time = Some(axis.dim.clone());
+            }
+            Some(EarlierReading { variable, selection, time })
+        };
+        sources.variables.iter().filter(|variable| variable.fills).filter_map(reading).collect()
     }
 
     fn axes_of(&self, variable: &str) -> Vec<&Axis> {

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use gridshift_grid::{Labels, index::length};
 
 use super::{
-    absences::ChunkSurvey,
+    absences::{ChunkSurvey, EarlierReading, chunk_shape},
     coverage::{Coverage, CoveredAxis, CoveredVariable},
     label_set::{LabelKind, LabelSet, are_unique, digest},
     runs::Runs,
@@ -34,11 +34,16 @@ struct Located<'a> {
 }
 
 /// Describes the first part of `coverage` that `sources` cannot give again.
-pub(super) async fn first_loss(
-    coverage: &Coverage,
-    sources: &Sources<'_>,
+///
+/// A chunk that is smaller than it was may be absent because it never held a value. If there are such, it adds
+/// all that is filled to the `doubtful` readings.
+pub(super) async fn first_loss<'a>(
+    coverage: &'a Coverage,
+    sources: &'a Sources<'a>,
     survey: &mut ChunkSurvey<'_>,
+    doubtful: &mut Vec<EarlierReading<'a>>,
 ) -> Result<Option<String>> {
+    let (mut readings, mut is_in_doubt) = (Vec::new(), false);
     let addresses = coverage.variables.iter().map(|old| old.address.as_str()).collect();
     let comparison = Comparison { coverage, sources, addresses };
     for old in &coverage.variables {
@@ -77,8 +82,24 @@ pub(super) async fn first_loss(
             && let Some(index) =
                 survey.first_lost(successor.qualified, &selection, &old.absences).await?
         {
-            return Ok(Some(format!("{called} has lost chunks that it had, such as {index:?}")));
+            let shape = chunk_shape(sources.catalog.dataset(), successor.qualified);
+            let is_finer = shape.iter().zip(&old.chunk_shape).any(|(now, before)| now < before);
+            if !(is_finer && successor.fills && selection.iter().all(is_read)) {
+                return Ok(Some(format!(
+                    "{called} has lost chunks that it had, such as {index:?}"
+                )));
+            }
+            is_in_doubt = true;
         }
+        if successor.fills {
+            let is_time =
+                |dim: &&String| matches!(sources.labels(successor, dim), Some(Labels::Times(_)));
+            let time = selection.keys().find(is_time).cloned();
+            readings.push(EarlierReading { variable: successor, selection, time });
+        }
+    }
+    if is_in_doubt {
+        doubtful.append(&mut readings);
     }
     Ok(None)
 }
@@ -259,7 +280,7 @@ fn describe_lost_repeat(coordinates: &[(Located, &Labels)]) -> Option<String> {
 }
 
 /// Describes the labels of `set` that were not `found` in `now`.
-fn describe_lost(set: &LabelSet, found: &Runs, now: &Labels) -> Option<String> {
+pub(super) fn describe_lost(set: &LabelSet, found: &Runs, now: &Labels) -> Option<String> {
     let LabelSet { coordinate, count, ends: [from, to], .. } = set;
     let lost = count.checked_sub(found.len()).filter(|lost| *lost > 0)?;
     let first = (0..).zip(found.pairs()).take_while(|(expected, (at, _))| at == expected).count();

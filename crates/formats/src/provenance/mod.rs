@@ -14,13 +14,15 @@ mod label_set;
 mod losses;
 mod result_labels;
 mod runs;
+mod series;
 mod sources;
 
 use std::collections::BTreeSet;
 
 use gridshift_plan::{LogicalPlan, PhysicalPlan};
 use gridshift_storage::{
-    Destination, Error, Location, ReadAccess, ResultMetadata, StoreProvider, UpdateBase,
+    Destination, Error, Location, ReadAccess, ResultMetadata, StoreProvider, UnknownGaps,
+    UpdateBase,
 };
 use serde::{Deserialize, Serialize};
 
@@ -110,13 +112,16 @@ impl PlannedResult<'_> {
         metadata.provenance = serde_json::to_string(&provenance).expect("it is plain data");
         let Some(dest) = updates else { return Ok(survey.unfinished()) };
         let base = dest.update_base(metadata_format()).await?;
-        metadata.checked_base = Some(base.checked());
+        metadata.checked_base = Some(base.checked(None));
         if base.provenance.is_empty() {
             return Ok(survey.unfinished());
         }
         let last_job = Provenance::parse(&base.provenance, dest)?;
         let lost_attribute = keep_attributes(&base, dest, metadata)?;
-        let loss = self.first_loss((stores, dest), last_job, &sources, &mut survey).await?;
+        let mut gaps = None;
+        let loss =
+            self.first_loss((stores, dest), last_job, &sources, (&mut survey, &mut gaps)).await?;
+        metadata.checked_base = Some(base.checked(gaps));
         if let Some(lookups) = survey.unfinished() {
             return Ok(Some(lookups));
         }
@@ -128,13 +133,14 @@ impl PlannedResult<'_> {
         })
     }
 
-    /// Describes a part of the result in `dest` that `sources` cannot give again.
+    /// Describes a part of the result in `dest` that `sources` cannot give again. Notes any `unknown` gaps,
+    /// which only the update's counts can judge.
     async fn first_loss(
         &self,
         (stores, dest): (&dyn StoreProvider, &Destination),
         mut provenance: Provenance,
         sources: &Sources<'_>,
-        survey: &mut ChunkSurvey<'_>,
+        (survey, unknown): (&mut ChunkSurvey<'_>, &mut Option<UnknownGaps>),
     ) -> Result<Option<String>> {
         let mut is_exact = true;
         // The main branch may have been reset to the snapshot of another job than the last.
@@ -144,11 +150,25 @@ impl PlannedResult<'_> {
                 None => is_exact = false,
             }
         }
+        let mut doubtful = Vec::new();
         let loss = match (&provenance.coverage, &provenance.first_coverage) {
-            (Some(coverage), _) => losses::first_loss(coverage, sources, survey).await?,
-            (None, Some(first)) => first.first_loss(sources, survey).await?,
+            (Some(coverage), _) => losses::first_loss(coverage, sources, survey, &mut doubtful)
+                .await?
+                .or_else(|| series::first_loss(coverage, sources)),
+            (None, Some(first)) => {
+                doubtful = first.readings(sources);
+                first.first_loss(sources)
+            }
             (None, None) => None,
         };
+        if loss.is_none()
+            && let Some(gaps) = survey.gaps(&doubtful).await?
+        {
+            if gaps.may_roll || gaps.shares.exceed(dest.counts_with_filling().await?) {
+                return Ok(Some("its source lacks chunks that it seems to have had".into()));
+            }
+            *unknown = Some(gaps.shares);
+        }
         if loss.is_some() || is_exact && provenance.coverage.is_some() {
             return Ok(loss);
         }

@@ -217,6 +217,14 @@ impl<'a> Sources<'a> {
         is_read(variable) && (variable.name.is_some() || is_like_an_archive())
     }
 
+    /// Where the literal `variable` cuts the request short.
+    pub fn cuts(&self, variable: &SourceVariable) -> &'a [[u64; 2]] {
+        match &self.request.operators()[variable.scans[0]] {
+            Operator::Literal(literal) => &literal.cuts,
+            _ => &[],
+        }
+    }
+
     /// Whether a dimension of `variable` has dates.
     fn is_dated(&self, variable: &SourceVariable) -> bool {
         variable.variable.dims.iter().any(|dim| {

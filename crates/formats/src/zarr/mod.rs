@@ -10,7 +10,7 @@ pub(crate) mod write;
 
 pub use self::{
     intermediate::IntermediateArray,
-    read::ZarrArray,
+    read::{ZarrArray, extended_files},
     write::{ZarrSink, encoder::ZarrEncoder},
 };
 pub(crate) use self::{

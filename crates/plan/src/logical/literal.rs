@@ -21,6 +21,10 @@ pub struct Literal {
     /// The dimensions of each coordinate that does not label the dimension of its name.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub coordinate_dims: BTreeMap<String, Vec<String>>,
+    /// Where a literal of one axis cuts the request short: the first and last of each run of positions before
+    /// which other labels were dropped, or would be kept. Only an update's guard against loss reads this.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub cuts: Vec<[u64; 2]>,
 }
 
 /// The elements of a [`Literal`], or of one of its coordinates.

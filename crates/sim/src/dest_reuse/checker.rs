@@ -92,7 +92,8 @@ impl Checker {
         self.markers.extend(is_marker.then(|| key.to_owned()));
         let bytes = bytes.filter(|_| !is_marker);
         let of_edits = self.edits.as_mut().map(|edits| edits.observe(key, bytes));
-        let of_revisions = self.revisions.as_mut().map(|revisions| revisions.observe(key, bytes));
+        let of_revisions =
+            self.revisions.as_mut().map(|revisions| revisions.observe(key, bytes, &self.markers));
         if let Some(verdict) = of_edits.or(of_revisions) {
             let problem = verdict.err();
             return self.check(Promise::Fenced, problem.is_none(), || problem.unwrap_or_default());

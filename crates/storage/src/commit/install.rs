@@ -1,12 +1,13 @@
 //! Committing a complete revision, and putting its files in the place of its predecessor's (journal 1560).
 //!
 //! ```text
-//!   BASE.next ► revoke the base's moves ► remove what is obsolete ► chunks ► metadata ► N.published
+//!   BASE.next ► revoke the base's moves ► remove what is obsolete ► mask ► chunks ► metadata ► N.published
 //!   the commit
 //! ```
 //!
 //! This is a redo log. Once `BASE.next` names a revision, anyone may install it, any number of times, and
-//! no later revision begins until that is done. So a key only ever goes from the base's file to the new one.
+//! no later revision begins until that is done. So a key only ever goes from the base's file to the new one,
+//! perhaps by way of a [marker](super::masking).
 //!
 //! A step that runs late finds its source moved, or its target in another version. On S3, where a version
 //! can come back, the next installation revokes it.
@@ -30,6 +31,7 @@ use super::{
         layout::{self, Revision},
     },
     removal::Deletes,
+    revision::UpdateRecord,
 };
 use crate::{
     Fence, Result,
@@ -42,17 +44,17 @@ const MAX_USERS_REPLACED_FILES: usize = 100_000;
 const CONCURRENT_SUB_SHUFFLES: usize = 8;
 
 /// Files that wait in one staging folder.
-type Waiting = (Path, Vec<Staged>);
+pub(super) type Waiting = (Path, Vec<Staged>);
 
 /// How a revision differs from its base.
 #[derive(Default)]
-struct Changes<'a> {
+pub(super) struct Changes<'a> {
     /// The new chunks.
-    chunks: Vec<Waiting>,
+    pub chunks: Vec<Waiting>,
     /// On a file system, the manifests of the new chunks, each with its staging folder.
     manifests: Vec<(Committed, Path)>,
     /// What the base has at each key that may change.
-    replaced: BTreeMap<Path, Expected<'a>>,
+    pub replaced: BTreeMap<Path, Expected<'a>>,
     /// Those of these keys that the revision does not use.
     obsolete: BTreeSet<Path>,
 }
@@ -104,14 +106,7 @@ impl Destination {
         }
         let documents = Documents::new(&contents, format);
         let metadata = (layout::metadata_staging(revision), update.metadata.clone());
-        let mut changes = self.changed_chunks(revision, base, &limits).await?;
-        for (key, expected) in documents.all() {
-            changes.replaced.insert(self.final_key(key)?, expected);
-            changes.obsolete.insert(self.final_key(key)?);
-        }
-        for file in &metadata.1 {
-            changes.obsolete.remove(&self.final_key(&file.key)?);
-        }
+        let changes = self.changes(revision, &update, &limits, &documents).await?;
 
         let (replacing, mut checked) = (Replacing::Files(&changes.replaced), Vec::new());
         if let Some(claim) = committer
@@ -138,6 +133,7 @@ impl Destination {
                     Box::pin(self.check_keys_can_be_reused()).await?;
                 }
             }
+            Box::pin(self.prepare_masking(revision, &metadata, &changes)).await?;
             self.commit_revision(claim, base).await?;
         }
 
@@ -147,13 +143,15 @@ impl Destination {
             Box::pin(self.remove_in_order(revision, obsolete)).await?;
         }
         Box::pin(self.exclude_earlier_removals()).await?;
+        Box::pin(self.mask(revision, &metadata, &changes)).await?;
         let concurrency = 2 * concurrency_share(changes.chunks.len().min(CONCURRENT_SUB_SHUFFLES));
         each(&changes.chunks, CONCURRENT_SUB_SHUFFLES, |(folder, files)| async move {
             let files: Vec<_> = files.iter().collect();
             self.move_into_place(revision, folder, &files, replacing, concurrency).await.map(drop)
         })
         .await?;
-        self.publish_metadata(revision, &metadata.1, replacing).await?;
+        Box::pin(self.publish_merged_metadata(revision, &update, &changes.replaced, format))
+            .await?;
         for slot in checked {
             self.touch_manifest(slot).await;
         }
@@ -173,8 +171,28 @@ impl Destination {
         Ok(())
     }
 
+    /// How the `update` that makes `revision` differs from its base, which has these `limits` and `documents`.
+    pub(super) async fn changes<'a>(
+        &self,
+        revision: Revision,
+        update: &UpdateRecord,
+        limits: &ManifestLimits,
+        documents: &'a Documents<'_>,
+    ) -> Result<Changes<'a>> {
+        let base = Revision { number: update.base, ..revision };
+        let mut changes = self.changed_chunks(revision, base, limits).await?;
+        for (key, expected) in documents.all() {
+            changes.replaced.insert(self.final_key(key)?, expected);
+            changes.obsolete.insert(self.final_key(key)?);
+        }
+        for file in &update.metadata {
+            changes.obsolete.remove(&self.final_key(&file.key)?);
+        }
+        Ok(changes)
+    }
+
     /// Compares the manifests of `revision` with those of its `base`, which have these `limits`.
-    async fn changed_chunks<'a>(
+    pub(super) async fn changed_chunks<'a>(
         &self,
         revision: Revision,
         base: Revision,
@@ -234,9 +252,14 @@ impl Destination {
     /// Makes sure that no publisher can still move a file of `base`, which has a successor.
     async fn revoke_moves(&self, base: Revision) -> Result<()> {
         self.remove_staging(base).await?;
-        if self.stalled_upload(base.claim).await?.is_some() {
+        self.revoke_uploads(base.claim).await
+    }
+
+    /// Makes sure that no upload which has been begun under the claim `id` can still replace a file.
+    pub(super) async fn revoke_uploads(&self, id: u64) -> Result<()> {
+        if self.stalled_upload(id).await?.is_some() {
             // Waiting would leave the result half installed, so those keys are guarded at once.
-            Box::pin(self.client.settle_uploads(base.claim, false)).await?;
+            Box::pin(self.client.settle_uploads(id, false)).await?;
         }
         Ok(())
     }

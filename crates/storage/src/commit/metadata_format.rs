@@ -55,6 +55,11 @@ pub trait MetadataFormat: Send + Sync {
         self.digest(key, old) == self.digest(key, new)
     }
 
+    /// The `new` document for `key`, with the changes by which a user has made `edited` of `base`.
+    fn merge(&self, _key: &str, _base: &Bytes, _edited: &Bytes, new: &Bytes) -> Bytes {
+        new.clone()
+    }
+
     /// The key at which any program may add copies of the documents in the group that has the document `key`.
     /// Readers prefer the copies, so they are verified, replaced and deleted with the result.
     fn copies_beside(&self, _key: &str) -> Option<String> {

@@ -40,11 +40,13 @@ mod delete;
 mod deleter;
 mod earlier;
 mod edit;
+mod edited_documents;
 mod generation;
 mod guard;
 mod identity;
 mod install;
 mod kept;
+mod masking;
 mod metadata;
 mod metadata_format;
 mod occupancy;
@@ -68,9 +70,10 @@ mod slot;
 mod stalled_markers;
 mod tombstone;
 mod update_base;
+mod valid_counts;
 mod verify;
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use object_store::{ObjectStore, path::Path};
 
@@ -82,6 +85,7 @@ pub use self::{
     delete::Deletion,
     earlier::{Earlier, EarlierSlots},
     edit::{EditBase, Patch},
+    masking::ReplacedFile,
     records::{
         layout::{BOOKKEEPING, INTERMEDIATES, is_bookkeeping},
         limits::{ManifestLimits, RecordBudget},
@@ -93,6 +97,7 @@ pub use self::{
     revision::WriteMode,
     slot::{Committed, Slot},
     update_base::UpdateBase,
+    valid_counts::UnknownGaps,
     verify::{Problem, ProblemKind, SubShuffleReport, UnfinishedUpdate, VerifyReport},
 };
 use crate::{ConditionalWrites, Location};
@@ -111,6 +116,8 @@ pub struct Destination {
     term: u64,
     /// The id of a new claim, if it is not to be drawn here.
     new_claim_id: Option<u64>,
+    /// See [`Self::extending`].
+    extended: Arc<BTreeSet<String>>,
 }
 
 impl Destination {
@@ -119,7 +126,14 @@ impl Destination {
         let budget =
             if location.is_confined() { RecordBudget::of_user } else { RecordBudget::of_operator };
         let client = DestClient::new(store, location, budget());
-        Self { client, closing: budget(), user: None, term: 0, new_claim_id: None }
+        Self {
+            client,
+            closing: budget(),
+            user: None,
+            term: 0,
+            new_claim_id: None,
+            extended: Arc::default(),
+        }
     }
 
     /// Makes the destination publish and delete with the `writes` of its bucket. Without them it needs a

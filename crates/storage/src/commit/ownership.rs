@@ -27,10 +27,11 @@ use crate::{Error, Result, error::StoreErrorKind, remote::CHECKSUM_METADATA};
 
 /// The [blank](super::metadata) that a job writes.
 pub(super) const BLANK: &str = r#"{"zarr_format":3,"node_type":"group","attributes":{}}"#;
-/// How a *delete marker* begins: the object that takes a file's place while it is deleted from a bucket.
+/// How a *delete marker* begins: the object that takes a file's place while it is deleted from a bucket,
+/// or is [masked](super::masking).
 const MARKER_PREFIX: &str = "Gridshift is deleting this object. ";
 /// The prefix is followed by a random number, in hexadecimal.
-const MARKER_BYTES: u64 = MARKER_PREFIX.len() as u64 + 32;
+pub(super) const MARKER_BYTES: u64 = MARKER_PREFIX.len() as u64 + 32;
 /// How often an object may change while it is looked at.
 const MAX_LOOKS: usize = 8;
 
@@ -90,7 +91,7 @@ pub(super) struct Documents<'a> {
     hashes: BTreeMap<&'a str, u64>,
     /// See [`MetadataFormat::copies_beside`].
     optional: BTreeSet<String>,
-    format: &'a dyn MetadataFormat,
+    pub format: &'a dyn MetadataFormat,
 }
 
 impl<'a> Documents<'a> {
@@ -171,7 +172,11 @@ struct Consolidated {
 
 /// The bytes of a new delete marker, which no other object has ever had.
 pub(super) fn new_marker() -> Bytes {
-    format!("{MARKER_PREFIX}{:032x}", rand::random::<u128>()).into()
+    marker(rand::random())
+}
+
+pub(super) fn marker(number: u128) -> Bytes {
+    format!("{MARKER_PREFIX}{number:032x}").into()
 }
 
 impl Destination {
@@ -199,7 +204,7 @@ impl Destination {
         Ok(Found::Foreign)
     }
 
-    /// Whether an object of `len` bytes can be a delete marker.
+    /// Whether an object of `len` bytes can be a marker that a deletion has left.
     pub(super) fn may_be_marker(&self, len: u64) -> bool {
         len == MARKER_BYTES && !self.client.is_file_system()
     }
@@ -212,7 +217,7 @@ impl Destination {
         stated: Option<u64>,
         expected: Expected<'_>,
     ) -> Result<Option<Found>> {
-        if self.may_be_marker(seen.size) {
+        if seen.size == MARKER_BYTES {
             let Some(bytes) = self.client.read_version(key, &seen, 0..seen.size).await? else {
                 return Ok(None);
             };

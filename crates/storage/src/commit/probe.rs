@@ -11,9 +11,9 @@ use super::{
     BOOKKEEPING, Destination,
     client::{
         listing::ListedChild,
-        place::{Move, NO_REPEATS_ADVICE},
+        place::{Move, NO_REPEATS_ADVICE, Publisher},
     },
-    records::layout,
+    records::layout::{self, Revision},
 };
 use crate::{Error, Location, Result, Upload, error::StoreErrorKind, location::bad, panics};
 
@@ -114,7 +114,8 @@ impl Destination {
             [Move { from: staged, to: published.clone(), len, checksum, mode, replaced: None }];
         // Under a claim, a store that can rename an object is asked to.
         let claim = client.takes_source(&publish[0]).then_some(0);
-        client.place_under(claim, &publish, 1, || ready(Ok(()))).await?;
+        let publisher = claim.map(|id| Publisher { revision: Revision::first(id), masks: false });
+        client.place_under(publisher, &publish, 1, || ready(Ok(()))).await?;
         if !client.is_file_system() {
             client.open_uploads(&published).await?;
         }

@@ -11,7 +11,7 @@ use super::{
     client::{
         each,
         listing::ListedChild,
-        place::{self, Move},
+        place::{self, Move, Publisher},
     },
     ownership::{BLANK, Documents, Expected, Found},
     records::layout::{self, Revision, SlotId},
@@ -35,6 +35,8 @@ pub(super) enum Replacing<'a> {
     Blanks(&'a Documents<'a>),
     /// What the previous revision has at these keys.
     Files(&'a BTreeMap<Path, Expected<'a>>),
+    /// The same, by [markers](super::masking). A key that holds anything else needs none.
+    Outdated(&'a BTreeMap<Path, Expected<'a>>),
 }
 
 impl Destination {
@@ -148,9 +150,12 @@ impl Destination {
         let (mut files, mut moves): (Vec<_>, Vec<_>) = first.await?.into_iter().flatten().unzip();
         let (check, mut renamed) = (|| self.check_revision(revision), Vec::new());
         let mut client = self.client.clone();
-        if client.is_file_system() && matches!(replacing, Replacing::Files(_)) {
+        if client.is_file_system()
+            && matches!(replacing, Replacing::Files(_) | Replacing::Outdated(_))
+        {
             client.extensions.insert(UnlessExists(layout::next(revision).into()));
         }
+        let publisher = Publisher { revision, masks: matches!(replacing, Replacing::Outdated(_)) };
         for _ in 0..MAX_MOVES {
             // A guarded key is never free.
             let replacements = moves.iter().filter(|file| file.mode != PutMode::Create);
@@ -158,7 +163,7 @@ impl Destination {
                 replacements.filter(|file| !file.to.prefix_matches(&layout::bookkeeping()));
             let visible = visible.map(|file| (file.to.as_ref(), file.checksum)).collect();
             Box::pin(self.check_revives_no_write(&visible, None)).await?;
-            let placing = client.place_under(Some(revision.claim), &moves, concurrency, check);
+            let placing = client.place_under(Some(publisher), &moves, concurrency, check);
             let (placed, mut unplaced) = (Box::pin(placing).await?, Vec::new());
             for ((file, tried), is_placed) in files.into_iter().zip(moves).zip(placed) {
                 if !is_placed {
@@ -231,12 +236,13 @@ impl Destination {
             _ if *to == layout::marker() => (Some(Expected::Anything), None),
             Replacing::Nothing => (None, None),
             Replacing::Blanks(documents) => (documents.expected(&file.key), None),
-            Replacing::Files(files) => (None, files.get(to).copied()),
+            Replacing::Files(files) | Replacing::Outdated(files) => (None, files.get(to).copied()),
         };
         let own = own.unwrap_or(Expected::of(file, None));
-        let mut replaced = None;
+        let (mut replaced, masks) = (None, matches!(replacing, Replacing::Outdated(_)));
         let mode = match self.look_for_either(to, old, own).await? {
             (Found::Own(_), false) => None,
+            (Found::Marker(_) | Found::Foreign, _) if masks => None,
             (Found::Blank(_), _) if checksum == xxh3_64(BLANK.as_bytes()) => None,
             (Found::Own(seen) | Found::Blank(seen), _) => {
                 replaced = match old {
@@ -270,7 +276,7 @@ impl Destination {
             None => self.client.durable_len(to).await.map(|_| None),
             Some(mode) if is_staged => Ok(Some(Move { mode, replaced, ..tried.clone() })),
             // If a stage still needs the file, its readers report it.
-            Some(_) if file.is_intermediate() => Ok(None),
+            Some(_) if file.is_intermediate() || masks => Ok(None),
             Some(_) => Err(self.lost(revision, to, LOST).await),
         }
     }

@@ -107,7 +107,8 @@ impl Destination {
                     self.client.blocking("delete", key, move || trash.describe(name)).await?;
                 let Some(seen) = seen else { return Ok(None) };
                 let found = self.compare(key, seen, None, *expected).await?;
-                let Some(Found::Own(seen) | Found::Blank(seen)) = found else {
+                let Some(Found::Own(seen) | Found::Blank(seen) | Found::Marker(seen)) = found
+                else {
                     return Ok(Some(key.clone()));
                 };
                 e_tag = seen.e_tag;

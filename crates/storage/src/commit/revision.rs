@@ -62,6 +62,9 @@ pub(super) struct UpdateRecord {
     pub checked_base: Option<CheckedBase>,
     /// The revision's metadata and coordinates. The last is published after all others.
     pub metadata: Vec<Staged>,
+    /// [Copies](super::edited_documents) of the base's documents that differ from those. 0.7.0 made none.
+    #[serde(default)]
+    pub replaced_documents: Option<Vec<Staged>>,
 }
 
 /// Where the chain of revisions ends.
@@ -148,6 +151,8 @@ impl Destination {
             description,
             answers_version: ANSWERS_VERSION,
             checked_base: metadata.checked_base.clone(),
+            replaced_documents: Box::pin(self.copy_replaced_documents(revision, base, &staged))
+                .await?,
             metadata: staged,
         };
         let standing = self.create_record(&layout::update(revision), &ours).await?;

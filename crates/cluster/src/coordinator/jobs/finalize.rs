@@ -22,7 +22,7 @@ use tokio::{
 };
 
 use super::{
-    FinalCheck, JobDirectory, publication,
+    FinalCheck, FindExtensions, JobDirectory, publication,
     records::{self, ClaimedDest},
     reference_tables, unfenced,
 };
@@ -129,7 +129,14 @@ impl Finalizer {
             self.context.retry(|| self.context.lease.confirm()).await;
         }
         let publish = || async {
-            let dest = self.destination(&claimed.user, &claimed.dest)?;
+            let mut dest = self.destination(&claimed.user, &claimed.dest)?;
+            if claimed.claim.is_update() && !claimed.dest.is_repository() {
+                let call = FindExtensions { dest: claimed.dest.clone(), claim: claimed.claim };
+                let (planner, host) = (&self.final_check.planner, self.context.scope.host());
+                // A DEST that is out must fail here, and not hold up a subprocess.
+                dest.request_hash().await?;
+                dest = dest.extending(planner.sandbox.run(host, &call).await.unwrap_or_default());
+            }
             publication::publish(&dest, job, has_passed).await
         };
         match self.outlast_outage((job.id(), &claimed), OUTAGE_PATIENCE, publish).await {

@@ -7,6 +7,7 @@
 
 mod directory;
 mod estimate;
+mod extensions;
 mod final_check;
 mod finalize;
 pub(crate) mod history;
@@ -26,6 +27,7 @@ mod withdrawal;
 pub(crate) use self::{
     directory::JobDirectory,
     estimate::{beside_local_cache, estimate_on, estimate_with},
+    extensions::FindExtensions,
     final_check::FinalCheck,
     finalize::{Finalizer, OutputObserver},
     outage::{OutageCheck, until_gone},

@@ -146,7 +146,7 @@ impl SandboxCall for PlanRequest {
 /// Plans submissions in sandboxed subprocesses.
 pub(crate) struct Planner {
     quota: Quota,
-    sandbox: Sandbox,
+    pub sandbox: Sandbox,
     settle_time: Duration,
 }
 

@@ -11,6 +11,7 @@ mod chunks;
 mod codecs;
 mod coordinate_digests;
 mod descriptor;
+mod extended_files;
 mod fingerprint;
 #[cfg(test)]
 mod fuzz;
@@ -18,5 +19,5 @@ mod metadata;
 mod old_result;
 mod region;
 
-pub use self::descriptor::ZarrArray;
 pub(crate) use self::{catalog::ZarrCatalog, chunks::ZarrChunks};
+pub use self::{descriptor::ZarrArray, extended_files::extended_files};

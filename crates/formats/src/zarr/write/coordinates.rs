@@ -1,8 +1,8 @@
 //! Encodes the coordinates of a result.
 //!
-//! Each is stored whole in one compressed chunk, under a key such as `c.0`, which sets it apart
-//! from the chunks that a job commits. Along time that chunk has room to grow, so that an update can
-//! replace it while readers still have the earlier document (journal 2264).
+//! Their compressed chunks have keys such as `c.0`, which sets them apart from the chunks that a job
+//! commits. A chunk's shape does not depend on how far the result has grown, so that an update can replace
+//! it while readers still have the earlier document (journals 2264, 2603).
 
 use std::{ops::Range, sync::Arc};
 
@@ -19,11 +19,12 @@ use zarrs::{
 
 use crate::{Attributes, CoordinateValues, Error, zarr::data_type::restore_byte_strings};
 
-/// The chunk of a short time coordinate has room for 89 years of days, and that of a longer one for a
-/// multiple of 59 years of hours.
-const PADDED_STEPS: [u64; 2] = [1 << 15, 1 << 19];
-/// A coordinate that takes more than this for each time step gets no room.
-const MAX_PADDED_STEP_BYTES: u64 = 32;
+/// The most steps in one chunk: 89 years of days.
+const MAX_CHUNK_STEPS: u64 = 1 << 15;
+/// A chunk has fewer steps if they would take more than this.
+const MAX_CHUNK_BYTES: u64 = 1 << 20;
+/// Without time, a coordinate may grow along its first axis if it has no more than the corners of a cell there.
+const MAX_CORNERS: u64 = 4;
 
 /// The values of a coordinate, in memory.
 #[derive(Clone)]
@@ -40,21 +41,20 @@ pub(crate) struct CoordinateArray {
 pub(crate) struct EncodedCoordinate {
     /// The coordinate's `zarr.json`.
     pub metadata: Value,
-    /// The key of the coordinate's chunk in the coordinate's folder.
-    pub key: String,
-    pub chunk: Bytes,
+    /// Each chunk, with its key in the coordinate's folder.
+    pub chunks: Vec<(String, Bytes)>,
 }
 
 impl CoordinateArray {
-    /// The shape of the chunk that holds a part of this `shape`, with room along `time_axis`.
+    /// The shape of the chunks of a part of this `shape`, which may have a `time_axis`.
     fn chunk_shape(&self, shape: &[u64], time_axis: Option<usize>) -> Vec<u64> {
-        let mut chunk = shape.to_vec();
-        let Some(axis) = time_axis.filter(|&axis| shape[axis] > 0) else { return chunk };
+        let (mut chunk, axis) = (shape.to_vec(), time_axis.unwrap_or(0));
+        let Some(steps) = shape.get(axis).filter(|_| !shape.contains(&0)) else { return chunk };
         let element_bytes = self.values.data_type.fixed_size().unwrap_or(size_of::<usize>());
-        let step_bytes = shape.iter().product::<u64>() / shape[axis] * element_bytes as u64;
-        if step_bytes <= MAX_PADDED_STEP_BYTES {
-            let [few, many] = PADDED_STEPS;
-            chunk[axis] = if shape[axis] <= few { few } else { shape[axis].next_multiple_of(many) };
+        let per_step = shape.iter().product::<u64>() / steps;
+        if time_axis.is_some() || per_step <= MAX_CORNERS {
+            let step_bytes = (per_step * element_bytes as u64).max(1);
+            chunk[axis] = (MAX_CHUNK_BYTES / step_bytes).clamp(1, MAX_CHUNK_STEPS);
         }
         chunk
     }
@@ -70,11 +70,14 @@ impl CoordinateArray {
         let part = ArraySubset::new_with_ranges(ranges);
         let mut bytes = bytes.extract_array_subset(&part, &self.shape, data_type)?;
         let chunk = self.chunk_shape(part.shape(), time_axis);
-        if chunk != part.shape() {
-            let empty = ArrayBytes::new_fill_value(data_type, chunk.iter().product(), fill_value)
+        let padded =
+            part.shape().iter().zip(&chunk).map(|(len, edge)| len.next_multiple_of(*edge.max(&1)));
+        let padded: Vec<_> = padded.collect();
+        if padded != part.shape() {
+            let empty = ArrayBytes::new_fill_value(data_type, padded.iter().product(), fill_value)
                 .map_err(|error| ArrayError::Other(error.to_string()))?;
             let used = ArraySubset::new_with_shape(part.shape().to_vec());
-            bytes = update_array_bytes(empty, &chunk, &used, &bytes, data_type.size())?;
+            bytes = update_array_bytes(empty, &padded, &used, &bytes, data_type.size())?;
         }
         let array = ArrayBuilder::new(part.shape(), chunk, data_type.clone(), fill_value.clone())
             .bytes_to_bytes_codecs(vec![Arc::new(ZstdCodec::new(1, false))])
@@ -83,13 +86,17 @@ impl CoordinateArray {
             .attributes(self.attributes.clone())
             .build(Arc::new(MemoryStore::new()), "/")
             .map_err(|error| ArrayError::Other(error.to_string()))?;
-        let origin = vec![0; ranges.len()];
-        let (shape, options) = (array.chunk_shape(&origin)?, CodecOptions::default());
-        let chunk = array.codecs().encode(bytes, &shape, data_type, fill_value, &options)?;
+        let (mut chunks, options) = (Vec::new(), CodecOptions::default());
+        for index in ArraySubset::new_with_shape(array.chunk_grid_shape().to_vec()).indices() {
+            let (shape, subset) = (array.chunk_shape(&index)?, array.chunk_subset(&index)?);
+            let own = bytes.extract_array_subset(&subset, &padded, data_type)?;
+            let chunk = array.codecs().encode(own, &shape, data_type, fill_value, &options)?;
+            // The codec's buffer is far larger than its content.
+            chunks.push((array.chunk_key(&index).to_string(), Bytes::copy_from_slice(&chunk)));
+        }
         let mut metadata = json!(array.metadata());
         restore_byte_strings(&mut metadata);
-        let key = array.chunk_key(&origin).to_string();
-        Ok(EncodedCoordinate { metadata, key, chunk: chunk.into_owned().into() })
+        Ok(EncodedCoordinate { metadata, chunks })
     }
 }
 

@@ -8,7 +8,7 @@ use serde::{Deserialize, de::IgnoredAny};
 
 use super::{
     document::{DOCUMENT_NAME, DocumentDigest, JsonDigest, NodeMetadata},
-    v2, withheld,
+    user_attributes, v2, withheld,
 };
 use crate::json;
 
@@ -90,6 +90,16 @@ impl<const HAS_RANGES: bool> MetadataFormat for ZarrDocuments<HAS_RANGES> {
         };
         old_array.shape.iter().zip(&new_array.shape).all(|(old, new)| old <= new)
             && without_shape(old) == without_shape(new)
+    }
+
+    fn merge(&self, key: &str, base: &Bytes, edited: &Bytes, new: &Bytes) -> Bytes {
+        let [Ok(before), Ok(after), Ok(mut merged)] =
+            [base, edited, new].map(|text| json::parse(text))
+        else {
+            return new.clone();
+        };
+        user_attributes::repeat_changes(key, &before, &after, &mut merged);
+        if merged == after { edited.clone() } else { json::to_text(&merged).into() }
     }
 
     fn copies_beside(&self, key: &str) -> Option<String> {

@@ -119,7 +119,9 @@ impl Hierarchy {
         name: &str,
         coordinate: EncodedCoordinate,
     ) -> Result<(), InvalidRequest> {
-        self.chunks.push((format!("{}/{}", key_in(group, name), coordinate.key), coordinate.chunk));
+        for (key, chunk) in coordinate.chunks {
+            self.chunks.push((format!("{}/{key}", key_in(group, name)), chunk));
+        }
         self.add_array(group, name, coordinate.metadata)
     }
 

@@ -148,12 +148,7 @@ impl UserAttributes {
 
     fn add_to_document(&self, key: &str, document: &mut Value) {
         let (path, name) = split(key);
-        let (attributes, copies) = match name {
-            DOCUMENT_NAME => (Some("/attributes"), Some("/consolidated_metadata/metadata")),
-            v2::ATTRIBUTES => (Some(""), None),
-            v2::CONSOLIDATED => (None, Some("/metadata")),
-            _ => return,
-        };
+        let (attributes, copies) = pointers(name);
         if let Some((own, attributes)) = self.0.get(path).zip(object_at(document, attributes)) {
             attributes.extend(own.clone());
         }
@@ -163,6 +158,53 @@ impl UserAttributes {
             self.add_to_document(&key, copy);
         }
     }
+}
+
+/// Where a document of this `name` has its attributes, and its copies of other documents.
+fn pointers(name: &str) -> (Option<&'static str>, Option<&'static str>) {
+    match name {
+        DOCUMENT_NAME => (Some("/attributes"), Some("/consolidated_metadata/metadata")),
+        v2::ATTRIBUTES => (Some(""), None),
+        v2::CONSOLIDATED => (None, Some("/metadata")),
+        _ => (None, None),
+    }
+}
+
+/// Changes the attributes of the `document` at `key`, and of its copies of others, as a user has changed them
+/// from `before` to `after`.
+pub(super) fn repeat_changes(key: &str, before: &Value, after: &Value, document: &mut Value) {
+    let (name, none) = (split(key).1, Attributes::new());
+    let (attributes, copies) = pointers(name);
+    let both = |pointer: Option<&str>| {
+        [before, after]
+            .map(|own| pointer.and_then(|at| own.pointer(at)?.as_object()).unwrap_or(&none))
+    };
+    let [old, new] = both(attributes);
+    if let Some(attributes) = object_at(document, attributes) {
+        let names: BTreeSet<_> = old.keys().chain(new.keys()).collect();
+        for name in names.into_iter().filter(|name| !changes_values::<true>(name)) {
+            match (old.get(name), new.get(name)) {
+                (old, new) if old == new => {}
+                (old, Some(new)) => {
+                    let joined = with_added_lines(old, new, attributes.get(name));
+                    attributes.insert(name.clone(), joined.unwrap_or_else(|| new.clone()));
+                }
+                (_, None) => drop(attributes.shift_remove(name)),
+            }
+        }
+    }
+    let [old, new] = both(copies);
+    for (below, copy) in object_at(document, copies).into_iter().flatten() {
+        if let Some((before, after)) = old.get(below).zip(new.get(below)) {
+            repeat_changes(if name == DOCUMENT_NAME { name } else { below }, before, after, copy);
+        }
+    }
+}
+
+/// A user's `new` text, and the lines that `ours` adds to the `old` one, as an edit does to `history`.
+fn with_added_lines(old: Option<&Value>, new: &Value, ours: Option<&Value>) -> Option<Value> {
+    let (added, new) = (ours?.as_str()?.strip_prefix(old?.as_str()?)?, new.as_str()?);
+    (added.starts_with('\n') && !new.contains(added)).then(|| format!("{new}{added}").into())
 }
 
 fn object_at<'a>(document: &'a mut Value, pointer: Option<&str>) -> Option<&'a mut Attributes> {

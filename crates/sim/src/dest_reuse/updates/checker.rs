@@ -1,6 +1,6 @@
 //! Judges a DEST that is being updated after every change, by what a reader finds there.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use gridshift_storage::BOOKKEEPING;
@@ -52,7 +52,13 @@ impl RevisionChecker {
     }
 
     /// The object at `key` in DEST now holds `bytes`, or has been deleted. Says what is wrong with that.
-    pub fn observe(&mut self, key: &str, bytes: Option<&Bytes>) -> Result<(), String> {
+    /// No reader can decode the keys that hold `markers`.
+    pub fn observe(
+        &mut self,
+        key: &str,
+        bytes: Option<&Bytes>,
+        markers: &BTreeSet<String>,
+    ) -> Result<(), String> {
         match (key.strip_prefix(BOOKKEEPING), bytes) {
             // An empty object is the placeholder of a claim.
             (Some("/claim.json"), _) => self.observe_claim(bytes.filter(|bytes| !bytes.is_empty())),
@@ -70,7 +76,7 @@ impl RevisionChecker {
                 }
             }
         }
-        self.check_reader()
+        self.check_reader(markers)
     }
 
     fn observe_claim(&mut self, bytes: Option<&Bytes>) {
@@ -107,7 +113,7 @@ impl RevisionChecker {
         Ok(())
     }
 
-    fn check_reader(&mut self) -> Result<(), String> {
+    fn check_reader(&mut self, markers: &BTreeSet<String>) -> Result<(), String> {
         let visible = &self.visible;
         let Some(live) = &mut self.live else {
             self.held = None;
@@ -125,7 +131,19 @@ impl RevisionChecker {
         }
         // A document is `LAYOUT:LENGTH`, and a chunk `LAYOUT:VALUE`.
         let Some(root) = visible.get(ROOT) else { return Ok(()) };
-        let has_chunk = |index| visible.contains_key(&format!("x/c/{index}"));
+        let has_chunk = |index| {
+            let key = format!("x/c/{index}");
+            visible.contains_key(&key) || live.incoming.is_some() && markers.contains(&key)
+        };
+        if let Some(incoming) = live.incoming.filter(|_| live.has_been_whole) {
+            let [old, new] = [live.current, incoming].map(|number| live.archives[&number]);
+            let changed =
+                (0..old.len().min(new.len())).filter(|&at| old.chunk(at) != new.chunk(at));
+            let is_new = |(key, bytes)| visible.get(&key).map(|found| *found == bytes);
+            if changed.filter_map(|at| is_new(new.chunk(at))).collect::<BTreeSet<_>>().len() > 1 {
+                return Err(format!("a reader finds old and new values in {visible:?}"));
+            }
+        }
         if visible.values().any(|bytes| bytes[0] != root[0])
             || live.has_been_whole && !(0..root[2] - b'0').all(has_chunk)
         {

@@ -11,6 +11,7 @@ use object_store::{
 };
 use xxhash_rust::xxh3::xxh3_64;
 
+pub(crate) use self::completions::Publisher;
 pub(crate) use self::completions::{MAX_COMPLETION_TIME, RecordedUpload};
 use super::{
     DestClient, each, found, if_applied,
@@ -102,11 +103,11 @@ impl DestClient {
         self.place_under(None, moves, concurrency, check).await
     }
 
-    /// Like [`Self::place`]. With a `claim`, whoever deletes it can stop even a write that the store has
+    /// Like [`Self::place`]. With a `publisher`, whoever deletes its claim can stop even a write that the store has
     /// begun: on S3 the uploads are [recorded](completions), and on GCS they take their sources.
     pub async fn place_under<F: Future<Output = Result<()>>>(
         &self,
-        claim: Option<u64>,
+        publisher: Option<Publisher>,
         moves: &[Move],
         concurrency: usize,
         check: impl Fn() -> F,
@@ -114,9 +115,11 @@ impl DestClient {
         if self.is_file_system() {
             return each(moves, concurrency, |file| self.rename(file)).await;
         }
-        let mut placed = Vec::new();
+        let (mut placed, claim) = (Vec::new(), publisher.map(|own| own.revision.claim));
+        let suffix =
+            publisher.filter(|_| self.records_uploads()).map(Publisher::suffix).unwrap_or_default();
         for batch in moves.chunks(MAX_OPEN_UPLOADS) {
-            let name = &format!("{:016x}", rand::random::<u64>());
+            let name = &format!("{:016x}{suffix}", rand::random::<u64>());
             let begun = each(batch, concurrency, |file| async move {
                 if self.is_plain_copy(file) {
                     return Ok((self.copy(file).await?, None));

@@ -46,7 +46,7 @@ fn fingerprint(key: &str, hash: u64) -> u64 {
 }
 
 impl Recorded {
-    fn hash(&self, key: &str) -> Option<u64> {
+    pub fn hash(&self, key: &str) -> Option<u64> {
         let of_chunk = self.chunks.get(key).map(|file| file.checksum);
         of_chunk.or_else(|| self.metadata.objects.get(key).map(|object| object.hash()))
     }

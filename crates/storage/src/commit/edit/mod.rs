@@ -23,6 +23,7 @@ use super::{
     client::{CONCURRENT_COMMIT_REQUESTS, each},
     records::{
         envelope,
+        expected_object::ExpectedObject,
         layout::{self, Revision},
     },
 };
@@ -114,9 +115,11 @@ impl Destination {
         if self.client.len(&layout::installed(revision)).await?.is_none()
             && self.client.len(&layout::edit(revision)).await?.is_some()
             && Box::pin(self.is_overtaken(revision, is_guest, format)).await?
-            && self.hand_over(revision).await?
         {
-            return Ok(false);
+            Box::pin(self.unmask(revision)).await?;
+            if self.hand_over(revision).await? {
+                return Ok(false);
+            }
         }
         Box::pin(self.install(revision, None, format)).await.map(|()| true)
     }
@@ -285,7 +288,11 @@ impl Destination {
         let claim = Claim { limits: metadata.limits, ..claim };
         let claim = self.begin_revision(claim, patch.request, &metadata, format).await?;
         // All that was read above is of `base` if that has not been replaced by now.
-        if self.update_record(Revision::of(claim)).await?.base != base.number {
+        // The copies of its documents must be of those that the patch was made from.
+        let update = self.update_record(Revision::of(claim)).await?;
+        let is_document =
+            |key: &str| matches!(contents.objects.get(key), Some(ExpectedObject::Document { .. }));
+        if update.base != base.number || !self.is_as_seen(patch, is_document).await? {
             return Err(self.fenced(Fence::Updated));
         }
 
@@ -295,7 +302,13 @@ impl Destination {
         let staged = each(&chunks, CONCURRENT_COMMIT_REQUESTS, |&key| {
             patch.with_bytes(key, move |bytes| self.stage(claim, 0, 0, ResultFile::new(key, bytes)))
         });
-        self.commit(claim, Manifest { files: staged.await?, ..Manifest::default() }).await?;
+        let files = staged.await?;
+        let is_rewritten = |file: &&Staged| {
+            patch.rewritten.contains(&file.key) && recorded.hash(&file.key) != Some(file.checksum)
+        };
+        let changed = files.iter().chain(&update.metadata).filter(is_rewritten).collect();
+        self.stage_markers(Revision::of(claim), changed).await?;
+        self.commit(claim, Manifest { files, ..Manifest::default() }).await?;
         each(&kept, 8, |&(files, index)| self.commit_published(claim, index, files)).await?;
         self.close(claim, format).await?;
         self.publish_revision(claim, format).await

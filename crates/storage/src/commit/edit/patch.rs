@@ -23,6 +23,8 @@ pub struct Patch {
     pub description: String,
     /// The keys that are documents, and not chunks.
     pub documents: BTreeSet<String>,
+    /// The keys in which values that readers see may change, and not only be added.
+    pub rewritten: BTreeSet<String>,
     /// The [hash](crate::Sha256) of each object that was read to make its successor. `None` if it was absent.
     pub seen: BTreeMap<String, Option<u128>>,
     /// For each key, the folder that holds its object, and its key there.
@@ -33,9 +35,9 @@ pub struct Patch {
 impl Patch {
     /// A patch without any object.
     pub fn new(base: Option<String>, request: u128, description: String) -> Self {
-        let (documents, seen, objects) = Default::default();
+        let (documents, rewritten, seen, objects) = Default::default();
         let memory = RecordBudget::new(MAX_BYTES_AT_ONCE);
-        Self { base, request, description, documents, seen, objects, memory }
+        Self { base, request, description, documents, rewritten, seen, objects, memory }
     }
 
     /// Adds objects of `folder`. Each of `keys` is a key in the store, and the key in `folder`.

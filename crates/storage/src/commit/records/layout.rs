@@ -20,6 +20,7 @@
 //!                revisions/2/               an update: its own contents.json, slots, staging and outline
 //!                revisions/2/update.json    its request, its staged metadata, and the revision that it replaces
 //!                revisions/2/earlier.json   the earlier slots whose manifests it may keep
+//!                revisions/2/masks          the writer of the markers that hide its base's files
 //!                revisions/0.next           the revision that has been committed in the place of revision 0
 //!                revisions/2.published      all files of revision 2 are at their keys
 //!                kept/NUMBER                changed files that the result's deletion has kept
@@ -51,7 +52,7 @@ pub(crate) const TRASH_PREFIX: &str = "trash-";
 /// Whether `key`, a file or a folder of DEST, has a name that the commit protocol gives.
 pub fn is_bookkeeping(key: &std::path::Path) -> bool {
     const WORDS: &str = "checked checkpoints checksums claim closed contents copy create delete edit earlier \
-                         generations guard index intent json kept markers new next outline pending probe \
+                         generations guard index intent json kept masks markers new next outline pending probe \
                          published renamed repeated revisions slots staged staging trash update upload \
                          withheld zarr";
     let is_own = |word: &str| {
@@ -192,6 +193,11 @@ pub(crate) fn edit(revision: Revision) -> Path {
     revision.folder().join("edit")
 }
 
+/// Names the writer of the [markers](crate::commit::masking) of `revision`, if it has any.
+pub(crate) fn masks(revision: Revision) -> Path {
+    revision.folder().join("masks")
+}
+
 pub(crate) fn update(revision: Revision) -> Path {
     revision.folder().join("update.json")
 }
@@ -245,6 +251,11 @@ pub(crate) fn staging(revision: Revision) -> Path {
 pub(crate) fn staged(folder: &Path, file: &Staged) -> Path {
     let key = xxh3_64(file.key.as_bytes());
     folder.clone().join(format!("{:016x}.{key:016x}.{:016x}", file.writer, file.checksum))
+}
+
+/// The hash of the key of the file that is [`staged`] under `name`.
+pub(crate) fn key_hash_in(name: &Path) -> Option<u64> {
+    u64::from_str_radix(name.filename()?.split('.').nth(1)?, 16).ok()
 }
 
 /// The name in a staging `folder` under which `writer` streams the file for `key`. No

@@ -21,7 +21,10 @@ use crate::{
     Result, Upload,
     commit::{
         probe::probe_key,
-        records::{envelope, layout},
+        records::{
+            envelope,
+            layout::{self, Revision},
+        },
     },
 };
 
@@ -40,6 +43,21 @@ pub(crate) struct RecordedUpload(
 
 /// The uploads of one batch, each with its parsed key.
 type Batch = Vec<(Path, RecordedUpload)>;
+
+/// On whose behalf files are moved.
+#[derive(Clone, Copy)]
+pub(crate) struct Publisher {
+    pub revision: Revision,
+    /// Whether the files are [markers](crate::commit::masking).
+    pub masks: bool,
+}
+
+impl Publisher {
+    /// How the names of its batches end.
+    pub(super) fn suffix(self) -> String {
+        format!(".{}{}", self.revision.number, if self.masks { ".masks" } else { "" })
+    }
+}
 
 fn records_of(claim: u64) -> Path {
     layout::home(claim).join("upload")
@@ -92,6 +110,41 @@ impl DestClient {
         Ok(())
     }
 
+    /// The first records of `claim`. It forgets those that a late request has brought back (journal 2612).
+    async fn current_records(&self, claim: u64) -> Result<Vec<Path>> {
+        let mut current = Vec::new();
+        loop {
+            let records = self.first_keys(&records_of(claim), DELETE_BATCH, |_| true).await?;
+            let is_last_page = records.len() < DELETE_BATCH;
+            current.clear();
+            for record in records {
+                if self.was_settled(claim, &record).await? {
+                    self.forget_uploads(Some(record)).await?;
+                } else {
+                    current.push(record);
+                }
+            }
+            if is_last_page || current.len() == DELETE_BATCH {
+                return Ok(current);
+            }
+        }
+    }
+
+    /// Whether a revision is installed that has settled all uploads of the [`Publisher`] of `record`.
+    async fn was_settled(&self, claim: u64, record: &Path) -> Result<bool> {
+        let mut words = record.filename().unwrap_or_default().split('.').skip(1);
+        let Some(Ok(mut number)) = words.next().map(str::parse) else { return Ok(false) };
+        if words.next().is_none() {
+            let next = layout::next(Revision { claim, number });
+            let successor = self.read(&next, MAX_RECORD_BYTES).await?;
+            match successor.and_then(|bytes| envelope::decode(&bytes).ok()) {
+                Some(successor) if successor != number => number = successor,
+                _ => return Ok(false),
+            }
+        }
+        Ok(self.len(&layout::installed(Revision { claim, number })).await?.is_some())
+    }
+
     /// The uploads in `record`. None if that is gone or damaged.
     pub async fn read_uploads(&self, record: &Path) -> Result<Batch> {
         let bytes = self.read(record, MAX_RECORD_BYTES).await?.unwrap_or_default();
@@ -120,7 +173,7 @@ impl DestClient {
         claim: u64,
         files: &BTreeSet<(&str, u64)>,
     ) -> Result<Option<(Path, Path)>> {
-        for record in self.first_keys(&records_of(claim), DELETE_BATCH, |_| true).await? {
+        for record in self.current_records(claim).await? {
             let uploads = self.replacements(&record, files).await?;
             let batch = record.filename().unwrap_or_default();
             if let Some((key, _)) = self.unsettled(&uploads, batch, false).await?.pop() {
@@ -135,7 +188,7 @@ impl DestClient {
     pub async fn settle_uploads(&self, claim: u64, is_patient: bool) -> Result<Option<Path>> {
         let mut previous = Vec::new();
         loop {
-            let names = self.first_keys(&records_of(claim), DELETE_BATCH, |_| true).await?;
+            let names = self.current_records(claim).await?;
             for name in &names {
                 let (uploads, batch) = (self.read_uploads(name).await?, name.filename());
                 let (batch, mut unsettled) = (batch.unwrap_or_default(), Vec::new());
