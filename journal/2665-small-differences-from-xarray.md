@@ -14,5 +14,6 @@ The tests are in `tests/api`.
 | Seed 310062 | A `ValueError` for variables with their own times and bounds. | Bounds were read before the join. | `test_variables_with_their_own_times_and_bounds_are_regridded_together` |
 | Seed 310149 | 18 years with bounds, in groups by month, ran out of memory. | Each encoded coordinate kept a buffer of 512 KiB. It is copied out. | `test_decades_of_months_with_bounds_are_stored_in_groups` |
 | Seed 310258 | A file named bounds that it lacked. | The join had dropped them, and not the attribute. | `test_a_file_names_no_bounds_that_a_join_has_dropped` |
+| Seed 330005, with `regrid` as the last step | An indexer along `lon` cost that its bounds, so `regrid` guessed edges. | Its labels were sent without them. | `test_no_step_loses_the_bounds` |
 | Seed 310269 | A scalar of uint64 was refused. | It now counts as int64. | `test_a_computed_unsigned_number_is_an_operand` |
 | Seed 310319 | `concat` of one cell said that labels had changed. | Variables with other dimensions shared one digest. | `test_one_cell_of_variables_with_other_dimensions_is_concatenated` |

@@ -106,13 +106,20 @@ def test_an_xarray_dataset_gives_its_bounds(open_with, decode_coords, tmp_path):
         "x.stack(cell=['lon', 'lat']).unstack()",
         "x.interp(lat=x.lat.values.astype('f4'))",
         "x.mean('lat').broadcast_like(x) * 0 + x.compute()",
+        "x.isel(time=xr.DataArray([[at] * 6 for at in range(4)], dims=['time', 'lon']).rename("
+        "time='step')).drop_vars('time').rename(step='time')",
         "x.roll(lon=2).roll(lon=-2)",
         "x.map_blocks(lambda block: block)",
         "x.regrid(ds)",
     ],
 )
 def test_no_step_loses_the_bounds(code, names):
-    found = eval(code, names).regrid(on_grid(COARSE)).compute().transpose("time", "lat", "lon")
+    found = (
+        eval(code, names | {"xr": xr})
+        .regrid(on_grid(COARSE))
+        .compute()
+        .transpose("time", "lat", "lon")
+    )
     np.testing.assert_allclose(found, exactly(on_grid(EDGES).t.values, EDGES, COARSE), 1e-12)
 
 

@@ -196,6 +196,13 @@ def test_map_blocks_keeps_a_coordinate_that_its_function_adds(both):
         both.compute(t.map_blocks(zoned, template=zoned(eager, 10)))
 
 
+@pytest.mark.xfail(reason="they share one digest", raises=RequestRefused)
+def test_one_cell_of_variables_with_other_dimensions_is_concatenated(new_both):
+    a = xr.DataArray(np.arange(24.0).reshape(2, 3, 4), {"y": [1, 2], "z": [1, 2, 3], "x": range(4)})
+    both = new_both(ds=xr.Dataset({"a": a, "b": a.T, "c": a[0].drop_vars("y")}))
+    both.assert_same("lib.concat([ds.sel(y=2).sel(z=3)], 'new')")
+
+
 def test_a_computed_unsigned_number_is_an_operand(new_both):
     both = new_both(ds=xr.Dataset({"n": ("cell", np.uint64([1, 2]))}))
     both.assert_same("ds.n == computed(ds.n.max())")
@@ -211,6 +218,12 @@ def test_a_computed_unsigned_number_is_an_operand(new_both):
 def test_variables_with_other_quantiles_are_aligned(both, code):
     both.run("low = t.quantile([0.1, 0.5], 'time')")
     both.assert_same(code)
+
+
+@pytest.mark.xfail(reason="it inherits the mask of the empty periods", raises=AssertionError)
+def test_any_of_periods_of_which_some_are_empty_is_boolean(both):
+    both.run("wet = t[[0, 7]].resample(time='D').min().groupby('time.day').any()")
+    both.assert_same("wet.dot(wet)")
 
 
 def test_a_key_may_share_labels_that_are_nan(both):

@@ -4,11 +4,14 @@
 """
 
 import os
+import random
 
 import pytest
 
 from support import ROOT, Cluster
+from support.fuzz.archives import draw_archives
 from support.fuzz.check import fuzz
+from support.fuzz.programs import draw_program
 from support.fuzz.refusals import LISTED
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -39,3 +42,11 @@ def test_a_random_program_gives_xarrays_answer(spreading_cluster, tmp_path, seed
 def test_the_manual_announces_each_refusal_that_excuses_a_program():
     manual = "".join(page.read_text() for page in (ROOT / "docs").glob("*.md"))
     assert [words for words in LISTED.values() if words not in manual] == []
+
+
+def test_cells_with_bounds_are_regridded_in_some_programs():
+    def has_regridding(seed):
+        archives, dyadic = draw_archives(r := random.Random(seed), "small")
+        return any("regridded" in value.code for value in draw_program(r, archives, dyadic, 3))
+
+    assert any(map(has_regridding, range(1000)))

@@ -11,6 +11,7 @@ from typing import Any, Self
 import numpy as np
 import xarray as xr
 
+from gridshift.api import cell_bounds
 from gridshift.api.arguments import MeetingLabels
 from gridshift.api.computation import Computation, corner_of
 from gridshift.api.elementwise import Elementwise
@@ -198,6 +199,8 @@ class Selections(InPlace, MeetingLabels, Elementwise):
         if all(isinstance(name, str) and name in dims for name in names):
             dims = list(names)
         selected = selected_by(select, self._with_stacked_indexes(numbered(self._template()), dims))
+        kept = {dim: own for dim, own in selected.coordinates.items() if own.dims == (dim,)}
+        bounds = cell_bounds.by_label(self, kept) if kept else None
         pinned = None if read is None else {*read, *selected.coordinates}
         self = self._pinned(dims, pinned).isel(selected.single, drop)
         for take in selected.takes:
@@ -210,7 +213,7 @@ class Selections(InPlace, MeetingLabels, Elementwise):
         if arrays := selected.by_arrays:
             self = self._without_coordinates(selected.coordinates)
             self = self._each(arrays.of, makes_coordinates_of=arrays.positions)
-        return self._with_coordinates(selected.coordinates)
+        return self._with_coordinates(selected.coordinates, bounds)
 
     def _without_coordinates(self, names: Collection[Any]) -> Self:
         return self._each(lambda variable: variable.without_coordinates(names))

@@ -9,8 +9,11 @@ from support.fuzz.grammar import BLURS, is_array, needed, step
 from support.fuzz.weighting import are_finite_numbers
 
 TARGET_EDGES = {"lat": [-90, -7.5, 0.1, 4, 90], "lon": [-60, 0, 100, 299]}
-MAKES_LABELS = r"coarsen|interp\(|groupby|rename|swap_dims|expand_dims|drop_vars|computed\(|pad\("
-"""After such a step, a coordinate named lat or lon need not be that of an archive."""
+MAKES_LABELS = (
+    r"coarsen|groupby|rename|(swap|expand)_dims|drop_vars|assign_coords\(l|\) \* like"
+    r"|(interp|computed|stored|pad|reindex)\("
+)
+"""After such a step, a coordinate named lat or lon may have labels that came without bounds."""
 
 
 def edges_of(labels):
@@ -45,7 +48,7 @@ def regridded(x, archive):
     def overlaps(dim, measure):
         labels, new = x.indexes[dim], measure(edges[dim])[:, None]
         is_inside = edges[dim][0] + 1 < labels.min() and labels.max() < edges[dim][-1] - 1
-        if not (is_inside and labels.is_unique and labels.isin(archive[f"{dim}_bnds"][dim]).all()):
+        if not (is_inside and labels.is_unique and labels.isin(archive.indexes[dim]).all()):
             raise ValueError("these are no distinct cells of the archive")
         lower, upper = measure(edges_of(labels)).T
         shared = (np.minimum(upper, new[1:]) - np.maximum(lower, new[:-1])).clip(0)
