@@ -468,6 +468,34 @@ def test_in_a_common_folder_no_job_overwrites_another_users_private_result(site,
     assert tree_hashes(dest) == before
 
 
+def test_repeating_a_request_opens_no_private_repository(site, common):
+    site.do("ada", "run", site.era, dest := common / "private.icechunk", *MEAN)
+    assert "private result" in site.do("bo", "run", site.era, dest, *MEAN, status=2)
+    assert site.readers(dest) == {"ada"}
+
+
+def test_no_job_copies_a_result_that_the_operator_has_closed(site, common):
+    site.cluster.run(site.secret, source := common / "closed.zarr", *MEAN)
+    site.do("bo", "run", source, common / "while-open.zarr", "--var=t2m")
+    gridshift("share", source, f"--cluster={site.folder}")
+    site.do("bo", "run", source, common / "copy.zarr", "--var=t2m", status=2)
+
+
+@pytest.mark.xfail(reason="only the nodes, who own it, may rename it there", raises=AssertionError)
+def test_a_user_overwrites_their_result_in_a_sticky_folder(site, sticky):
+    site.do("ada", "run", site.era, dest := sticky / "out.zarr", *MEAN)
+    site.do("ada", "run", site.era, dest, "--var=t2m", "--reduce=max", "--overwrite")
+
+
+@pytest.mark.xfail(reason="whoever has repeated a request stays a reader", raises=AssertionError)
+def test_repeating_a_request_opens_no_later_update(site, common):
+    site.do("bo", "run", site.era, dest := common / "private.zarr", *MEAN)
+    own = write(weather() + 1, site.ada / "unshared.zarr", {"time": 100})
+    update = ("run", own, dest, *MEAN, "--update", f"--cluster={site.folder}")
+    site.shell("ada", site.binary, *update).check_returncode()
+    assert site.readers(dest) == {"ada"}
+
+
 @pytest.fixture
 def stopped():
     """A site whose nodes have left, and the DEST of a job of ada's that they have saved."""

@@ -65,7 +65,7 @@ impl Requester {
         let store = result.clone().confined().open().map_err(io::Error::other)?;
         let claim = Destination::new(store, result.clone()).claim_record_in(folder)?;
         let owner = claim.and_then(|claim| claim.user);
-        let Some(owner) = owner.filter(|owner| ![OPERATOR, &self.user].contains(&&**owner)) else {
+        let Some(owner) = owner.filter(|owner| *owner != self.user) else {
             return Ok(None);
         };
         Ok((!acl::is_shared_with(&folder.open_folder()?, self.uid)?).then_some(owner))

@@ -173,7 +173,9 @@ impl Acceptor {
         let (context, AuthorizedSubmission { request, policy, .. }) = (&self.context, authorized);
         let caller = &request.caller;
         let access = policy.read_access(caller, context.scope.host().stores()).await?;
-        let asker = (caller, access, policy.requester(caller, request.uid));
+        let requester = policy.requester(caller, request.uid);
+        results::check_may_repeat(requester.clone(), &authorized.real_dest).await?;
+        let asker = (caller, access, requester);
         let submission = (&request.submission, request.is_rerun);
         let planned =
             self.planner.plan(context, request.id, asker, submission, &request.replaced).await?;

@@ -9,7 +9,8 @@ use gridshift_events::Event;
 use gridshift_failure::FailureKind;
 use gridshift_formats::Repository;
 use gridshift_storage::{
-    Deletion, Destination, Error as StoreError, Location, Reader, ResultMetadata, WriteMode,
+    Deletion, Destination, Error as StoreError, Location, Reader, Requester, ResultMetadata,
+    WriteMode,
     acl::{self, Privacy},
     panics,
 };
@@ -209,6 +210,18 @@ pub(super) async fn admit_user(
         }
     }
     Ok(inode)
+}
+
+/// Refuses another user's private repository as `dest`. Whoever repeats a request may read its result,
+/// and a repository holds earlier ones too.
+pub(super) async fn check_may_repeat(
+    requester: Option<Requester>,
+    dest: &Location,
+) -> Result<(), Error> {
+    let has_history = dest.is_repository() && dest.as_path().is_some();
+    let Some(requester) = requester.filter(|_| has_history) else { return Ok(()) };
+    let checked = dest.clone();
+    Ok(on_folder(dest, move |_| Ok(requester.check(&checked))).await??)
 }
 
 /// Shuts out the readers of a result that the operator, under the name `user`, overwrites in place.
