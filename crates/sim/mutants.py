@@ -50,9 +50,9 @@ MUTANTS = {
         CORE,
         [
             (
-                "shuffle/src/owner/tile.rs",
-                "!self.missing.lock().contains(header.number)",
-                "(if ON { !self.expected.contains(header.number) } else { OLD })",
+                "shuffle/src/owner/lacking.rs",
+                "self.blocks.contains(block)",
+                "(if ON { expected.contains(block) } else { OLD })",
             ),
         ],
     ),
@@ -115,8 +115,8 @@ MUTANTS = {
             ),
             (
                 "storage/src/commit/close.rs",
-                "layout::checkpoints(claim.id)",
-                "layout::checkpoints(claim.id ^ u64::from(ON))",
+                "self.remove_checkpoints(claim)",
+                "self.remove_checkpoints(Claim { id: claim.id ^ u64::from(ON), ..claim })",
             ),
         ],
     ),

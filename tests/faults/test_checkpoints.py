@@ -3,10 +3,14 @@
 import contextlib
 import stat
 import subprocess
+from collections.abc import Iterator
+from pathlib import Path
 
+import numpy as np
 import pytest
 import zarr
 
+import gridshift as gs
 from support import BINARY, gridshift, wait_until
 from support.binary import start
 from support.events import log_filter
@@ -21,7 +25,9 @@ def stop_halfway(job: HalfRead, nodes, awaits_staging=False) -> str:
         submitted = nodes.submit(*job.arguments)
         wait_until(lambda: job.is_past_half(nodes.status(submitted)), "most of the input")
         if awaits_staging:
-            wait_until(lambda: list(job.dest.glob("__gridshift/*/staging/*/*.*.*")), "staging")
+            is_repository = job.dest.suffix == ".icechunk"
+            staged = "chunks/*" if is_repository else "__gridshift/**/staging/*/*.*.*"
+            wait_until(lambda: list(job.dest.glob(staged)), "staging")
         for node in nodes.nodes:
             node.terminate()
         assert {node.wait(60) for node in nodes.nodes} == {0}
@@ -83,6 +89,43 @@ def test_a_run_without_a_cluster_goes_on_after_sigterm(tmp_path):
     assert "Run the same command again" in progress.read_text()
 
     job.check_resumed(gridshift("run", *job.arguments, "--nodes=2", "--threads=2"))
+
+
+def test_a_run_whose_parent_gets_sigterm_first_keeps_its_work(tmp_path):
+    job, progress = HalfRead(tmp_path), tmp_path / "progress"
+    with job.held(), progress.open("w") as stderr:
+        options = ("--threads=2", "--progress=json")
+        with start("run", *job.arguments, *options, env=job.env, stderr=stderr) as run:
+            wait_until(lambda: job.shows_past_half(progress), "most of the input")
+            (watcher,) = (name for name in thread_names(run.pid) if name.read_text() == "stdin\n")
+            run.stdin.close()
+            wait_until(lambda: not watcher.exists(), "the parent's death to be noticed")
+            run.terminate()
+            assert run.wait(60) == 1
+
+    assert job.checkpoints()
+
+
+def thread_names(pid: int) -> Iterator[Path]:
+    """The files that name the lasting threads of a process."""
+    for name in Path(f"/proc/{pid}/task").glob("*/comm"):
+        with contextlib.suppress(OSError):
+            if not name.read_text().startswith(("tokio", "gridshift")):
+                yield name
+
+
+def test_the_end_of_a_slurm_job_cancels_nothing_on_the_nodes_of_the_next(tmp_path, new_cluster):
+    job, nodes, progress = HalfRead(tmp_path), new_cluster(1, env=HalfRead.env), tmp_path / "shown"
+    with job.held(), progress.open("w") as stderr:
+        options = ("--cluster", nodes.location, "--progress=json")
+        env = {"SLURM_JOB_ID": "7"}
+        with start("run", *job.arguments, *options, env=env, stderr=stderr) as run:
+            wait_until(lambda: job.shows_past_half(progress), "most of the input")
+            run.terminate()
+            assert run.wait(60) == 1
+
+    nodes.wait(nodes.status()["jobs"][0]["id"])
+    job.check()
 
 
 @pytest.mark.parametrize("is_coordinator", [False, True])
@@ -197,7 +240,6 @@ def test_sigterm_during_a_drain_saves_the_work_in_time(tmp_path, new_cluster):
     assert job.checkpoints()
 
 
-@pytest.mark.xfail(reason="a job removes the checkpoints of its claim", raises=AssertionError)
 def test_an_old_job_leaves_the_checkpoints_of_its_successor(tmp_path, new_cluster):
     job, first = HalfRead(tmp_path), new_cluster(1, env=HalfRead.env)
     old = stop_halfway(job, first)
@@ -206,7 +248,6 @@ def test_an_old_job_leaves_the_checkpoints_of_its_successor(tmp_path, new_cluste
     assert job.checkpoints()
 
 
-@pytest.mark.xfail(reason="only staging folders are searched", raises=AssertionError)
 def test_another_cluster_keeps_the_shards_that_a_rechunk_has_put_in_a_repository(
     tmp_path, new_cluster
 ):
@@ -214,7 +255,23 @@ def test_another_cluster_keeps_the_shards_that_a_rechunk_has_put_in_a_repository
     job = HalfRead(tmp_path, (), rows_per_chunk=7)
     job.dest = tmp_path / "out.icechunk"
     job.arguments = (job.source, job.dest, *job.request)
-    stop_halfway(job, new_cluster(2, env=env))
+    stop_halfway(job, new_cluster(2, env=env), awaits_staging=True)
+
+    (nodes := new_cluster(2, env=env)).run(*job.arguments)
+
+    assert any(event["is_staged"] for event in nodes.events("shard_restored"))
+    gridshift("verify", job.dest)
+    np.testing.assert_array_equal(gs.open(job.dest)["t2m"], zarr.open_group(job.source)["t2m"])
+
+
+@pytest.mark.xfail(reason="each try of an update has its own staging", raises=AssertionError)
+def test_a_repeated_update_keeps_the_shards_that_were_staged(tmp_path, new_cluster):
+    env = ONE_CHUNK_A_BATCH | {"GRIDSHIFT_LOG": log_filter("shard_restored")}
+    job = HalfRead(tmp_path, (), rows_per_chunk=7)
+    gridshift("run", *job.arguments, "--settle-time=0s")
+    zarr.open_group(job.source)["t2m"][:4] = 999
+    job.arguments += ("--update",)
+    stop_halfway(job, new_cluster(2, env=env), awaits_staging=True)
 
     (nodes := new_cluster(2, env=env)).run(*job.arguments)
 

@@ -1,9 +1,11 @@
 """Stores that are silent or slow, on real nodes. The simulation tests the long deadlines."""
 
 import contextlib
+import os
 import re
 import socket
 import subprocess
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -12,7 +14,7 @@ import psutil
 import pytest
 
 from support import wait_until
-from support.binary import gridshift, start
+from support.binary import BINARY, gridshift, start
 from support.data.archives import chunk_path, synthetic, weather, write
 from support.faults import BadDisk, Held, Proxy, Throttle, last_reply, pause
 from support.multi_user import MEAN, MultiUserCluster
@@ -69,6 +71,24 @@ def test_a_submission_fails_if_its_dest_is_on_a_mount_that_hangs(new_cluster, tm
     assert "no answer in 30 s" in failed["error"]
 
 
+@pytest.mark.long
+def test_a_mount_that_hangs_fails_the_planning_of_commands_and_of_python(tmp_path):
+    source = write(weather(), tmp_path / "era.zarr", {"time": 100})
+    env = os.environ | BadDisk(tmp_path, source, "hung-reads").env
+    program = f"import gridshift; gridshift.source({str(source)!r})['t2m'].mean().compute()"
+    commands = [(BINARY, "plan", source, *MEAN), (sys.executable, "-c", program)]
+
+    def run(command):
+        return subprocess.run(
+            command, env=env, capture_output=True, text=True, timeout=400, check=False
+        )
+
+    with ThreadPoolExecutor() as pool:
+        for ended in pool.map(run, commands):
+            assert ended.returncode == 1
+            assert f"the metadata of {source} has stalled" in ended.stderr
+
+
 def test_a_local_run_waits_for_its_nodes_only_as_long_as_it_is_told(tmp_path):
     source = write(weather(), tmp_path / "era.zarr", {"time": 100})
     request = ("run", source, tmp_path / "out", *MEAN, "--patience=3s")
@@ -102,6 +122,22 @@ def test_memory_that_hung_reads_keep_is_promised_to_no_other_job(new_cluster, tm
         wait_until(lambda: offered_bytes() < budget_bytes, "the node to offer less memory")
         assert cluster.run(healthy, tmp_path / "out", *median)["state"] == "committed"
     wait_until(lambda: offered_bytes() == budget_bytes, "the node to offer all its memory again")
+
+
+@pytest.mark.long
+def test_a_leader_whose_scratch_disk_hangs_still_commits(new_cluster, tmp_path):
+    source = tmp_path / "era.zarr"
+    gridshift("synth", source, "--years=2001..2002", "--grid=40x80", "--chunks=time=100")
+    # The leader needs a core to check the contents of files that have changed recently.
+    small = ("--threads=1", "--memory=48MiB", "--settle-time=1h")
+    cluster = new_cluster(1, *small)
+    disk = BadDisk(tmp_path, cluster.scratch, "hung-writes")
+    cluster.add(1, *small, env=disk.env)
+
+    job = cluster.submit(source, tmp_path / "out", "--by=year", "--reduce=median")
+
+    wait_until(lambda: cluster.status(job)["state"] == "committed", "the commit", timeout_s=240)
+    assert disk.struck()
 
 
 @pytest.mark.long

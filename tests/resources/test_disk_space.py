@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from support import Cluster, chunk_hashes, files, folder_bytes, gridshift, wait_until
+from support.faults import BadDisk
 from support.watch import is_cached_chunk
 
 MIB = 1 << 20
@@ -166,3 +167,19 @@ def test_a_deleted_scratch_folder_is_made_again(new_cluster, source, tmp_path):
     read_until(cluster, source, lambda job: job["local_cache_hits"], "hits again")
     assert cluster.run(source, tmp_path / "out", *RECHUNK)["bytes_spilled"]
     assert not cluster.events("scratch_quarantined")
+
+
+def test_a_part_of_a_large_file_is_written_again_once_caches_have_given_way(
+    new_cluster, source, tmp_path
+):
+    """Another process has taken the space that this one had seen free."""
+    cluster, dest = new_cluster(0), tmp_path / "out"
+    leave_cache(cluster.scratch, count=2000)
+    disk = BadDisk(tmp_path, dest, "full-once")
+    cluster.add(1, env=disk.env | {"GRIDSHIFT_TUNING": f"min_streamed_chunk_bytes={MIB}"})
+
+    cluster.run(source, dest, "--var=t2m", "--chunks=time=all,lat=all,lon=all", "--codec=none")
+
+    assert disk.struck()
+    assert cached_bytes(cluster.scratch) < 2000 << 16
+    gridshift("verify", dest)

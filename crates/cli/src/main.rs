@@ -17,6 +17,7 @@ mod metadata_limit;
 mod options;
 mod output;
 mod signals;
+mod stall_watchdog;
 
 use std::{any::TypeId, ffi::OsString, process::ExitCode, time::Duration};
 

@@ -18,7 +18,10 @@ use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
 
-use crate::output::{ERROR_PREFIX, ExitState, Output, escape::escape};
+use crate::{
+    output::{ERROR_PREFIX, ExitState, Output, escape::escape},
+    stall_watchdog::{self, MAX_STALL},
+};
 
 /// The highest limit, unless the user has set one.
 const MAX_BYTES: u64 = 4 << 30;
@@ -35,17 +38,19 @@ static LIMIT_BYTES: AtomicU64 = AtomicU64::new(u64::MAX);
 /// What the signal handler prints on stderr and on stdout.
 static LAST_WORDS: Mutex<[String; 2]> = Mutex::new([String::new(), String::new()]);
 
-/// Awaits `reading`, which reads the metadata of `source`, under the limit. If it passes the limit
-/// or crashes, the process ends with an error. No process may be started meanwhile.
+/// Awaits `reading`, which reads the metadata of `source`, under the limit. If it passes the limit,
+/// crashes or hangs, the process ends with an error. No process may be started meanwhile.
 pub async fn within<T>(
     source: &impl Display,
     output: Output,
     reading: impl Future<Output = T>,
 ) -> T {
+    let words = last_words(&stall_failure(source), ExitState::Failed, output);
+    let _watchdog = stall_watchdog::start(move || exit_with(&words, ExitState::Failed));
     let before = getrlimit(Resource::Data);
     let default_bytes = || NodeOptions::defaults(1).memory_bytes.clamp(MIN_BYTES, MAX_BYTES);
     let bytes = before.current.unwrap_or_else(default_bytes);
-    *LAST_WORDS.lock() = last_words(source, bytes, output);
+    *LAST_WORDS.lock() = last_words(&memory_failure(source, bytes), ExitState::Refused, output);
     let limit = before.current.unwrap_or_else(|| bytes + data_bytes().unwrap_or(0));
     let handlers = FATAL_SIGNALS.map(|signal| set_action(signal, &exit_action()));
     let _restore = Restore { limit: before, handlers };
@@ -76,14 +81,28 @@ fn data_bytes() -> Option<u64> {
     Some(kib.parse::<u64>().ok()? << 10)
 }
 
-fn last_words(source: &impl Display, bytes: u64, output: Output) -> [String; 2] {
+fn stall_failure(source: &impl Display) -> Failure {
+    let error = format!(
+        "a file system does not answer: reading the metadata of {source} has stalled for {} s\n  \
+         Check its mount, and run the same command again.",
+        MAX_STALL.as_secs()
+    );
+    Failure::new(FailureKind::StoreFailed, error)
+}
+
+fn memory_failure(source: &impl Display, bytes: u64) -> Failure {
     let error = format!(
         "reading the metadata of {source} takes more than {} MiB, or crashes a library\n  \
          If you trust it, allow more memory with `ulimit -d KIB`, and run the same command again.",
         bytes >> 20
     );
-    let failure = Failure::new(FailureKind::InsufficientResources, error.as_str());
-    let answer = json!({ "state": ExitState::Refused, "error": error, "failure": failure });
+    Failure::new(FailureKind::InsufficientResources, error)
+}
+
+/// What a command that ends with `failure` prints on stderr and on stdout.
+fn last_words(failure: &Failure, state: ExitState, output: Output) -> [String; 2] {
+    let error = failure.to_string();
+    let answer = json!({ "state": state, "error": error, "failure": failure });
     let stdout = if output.json { format!("{answer}\n") } else { String::new() };
     [format!("{ERROR_PREFIX}{error}\n"), stdout].map(|text| escape(&text))
 }
@@ -132,10 +151,15 @@ extern "C" fn exit_with_error(_: libc::c_int) {
         // SAFETY: it takes no arguments.
         unsafe { libc::pause() };
     }
-    if let Some([stderr, stdout]) = LAST_WORDS.try_lock().as_deref() {
-        rustix::io::write(rustix::stdio::stderr(), stderr.as_bytes()).ok();
-        rustix::io::write(rustix::stdio::stdout(), stdout.as_bytes()).ok();
-    }
+    let none = [String::new(), String::new()];
+    exit_with(LAST_WORDS.try_lock().as_deref().unwrap_or(&none), ExitState::Refused);
+}
+
+/// Makes only calls that are async-signal-safe.
+#[allow(unsafe_code)]
+fn exit_with([stderr, stdout]: &[String; 2], state: ExitState) {
+    rustix::io::write(rustix::stdio::stderr(), stderr.as_bytes()).ok();
+    rustix::io::write(rustix::stdio::stdout(), stdout.as_bytes()).ok();
     // SAFETY: it takes a plain integer.
-    unsafe { libc::_exit(ExitState::Refused as i32) }
+    unsafe { libc::_exit(state as i32) }
 }

@@ -11,6 +11,12 @@ use tokio_util::sync::CancellationToken;
 use crate::output::ExitState;
 
 static WAS_TERMINATED: AtomicBool = AtomicBool::new(false);
+static HAS_LOST_PARENT: AtomicBool = AtomicBool::new(false);
+
+/// Whether stdin has closed without a word. A parent that lives writes a line before it closes that.
+pub fn has_lost_parent() -> bool {
+    HAS_LOST_PARENT.load(SeqCst)
+}
 
 /// Whether the request to stop was SIGTERM, which is how a batch system ends an allocation.
 pub fn was_terminated() -> bool {
@@ -39,7 +45,8 @@ pub fn stop_requested(with_stdin: bool) -> io::Result<CancellationToken> {
         // This is a plain thread, because the runtime would wait for a blocking task when it shuts
         // down.
         std::thread::Builder::new().name("stdin".into()).spawn(move || {
-            let _ = io::copy(&mut io::stdin(), &mut io::sink());
+            let bytes = io::copy(&mut io::stdin(), &mut io::sink()).unwrap_or(0);
+            HAS_LOST_PARENT.store(bytes == 0, SeqCst);
             on_close.cancel();
         })?;
     }

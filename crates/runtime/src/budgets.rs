@@ -93,6 +93,9 @@ pub(crate) struct UnbufferedMemory {
 }
 
 impl Budgets {
+    /// The fault of a scratch disk that [hangs](Self::is_scratch_hung).
+    pub const HUNG_SCRATCH: &str = "the scratch disk does not answer";
+
     /// The budgets of an idle node of this size.
     pub fn new(capacity: Capacity) -> Self {
         let memory = MemoryPool::new(capacity.usable_bytes());
@@ -201,7 +204,7 @@ impl Budgets {
     /// Why the scratch disk is quarantined, if it is.
     pub fn scratch_fault(&self) -> Option<String> {
         if self.is_scratch_hung() {
-            return Some("the scratch disk does not answer".into());
+            return Some(Self::HUNG_SCRATCH.into());
         }
         let fault = self.scratch_fault.lock();
         let (since, why) = fault.as_ref()?;

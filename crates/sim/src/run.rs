@@ -220,13 +220,19 @@ async fn drive(sim: Arc<SimCluster>) {
 }
 
 async fn check_cleanup(sim: &SimCluster, users: &[User]) -> Result<(), Violation> {
+    let began = sim.world.now();
     let status = loop {
         if let Ok(status) = users[0].client.status().await {
             // A job may still be open: one that was abandoned, or whose acknowledgement was lost.
             // Reservations are as of each node's last heartbeat, so that must follow the job's end.
             let is_open = status.jobs.iter().any(|job| !job.state.has_ended());
             let last_end = log::last_time(&pattern!(SimEvent::Engine(Event::JobEnded { .. })));
-            if !is_open && last_end.is_none_or(|end| sim.world.now() >= end + SILENCE) {
+            // A node may take longer to leave than its fault lasts.
+            let is_leaving = sim.nodes().iter().any(|node| node.leave.is_cancelled());
+            let may_leave = sim.world.now() < began + gridshift_cluster::Node::HAND_OVER_TIMEOUT;
+            if !(is_open || is_leaving && may_leave)
+                && last_end.is_none_or(|end| sim.world.now() >= end + SILENCE)
+            {
                 break status;
             }
         }

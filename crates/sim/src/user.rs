@@ -35,6 +35,8 @@ pub(crate) struct User {
     pub dest: String,
     /// When the user last sent a submission.
     submitted: Mutex<Duration>,
+    /// When the user last saw a job further than it had ever been.
+    gained: Mutex<Duration>,
     /// The calls that repeated a submission of the interrupted job. Each may claim DEST late.
     duplicates: Mutex<u64>,
 }
@@ -45,8 +47,8 @@ impl User {
         let dest = format!("dest{}", process.pid);
         let client =
             Client::on(process.clone(), &locations::cluster()).expect("the store always opens");
-        let (submitted, duplicates) = Default::default();
-        Self { sim: sim.clone(), script, process, client, dest, submitted, duplicates }
+        let (submitted, gained, duplicates) = Default::default();
+        Self { sim: sim.clone(), script, process, client, dest, submitted, gained, duplicates }
     }
 
     pub async fn run(&self) {
@@ -129,7 +131,7 @@ impl User {
     }
 
     async fn watch(&self, job: JobId, workload: usize) -> JobStatus {
-        let mut committed = 0;
+        let (mut committed, mut most_bytes) = (0, 0);
         loop {
             let status = self.retry(|| self.client.watch(job)).await;
             if status.sub_shuffles_committed < committed {
@@ -139,6 +141,9 @@ impl User {
             if status.state.has_ended() {
                 self.on_final_status(&status, workload);
                 return status;
+            }
+            if status.bytes_done > most_bytes {
+                (most_bytes, *self.gained.lock()) = (status.bytes_done, self.sim.world.now());
             }
         }
     }
@@ -202,6 +207,16 @@ impl User {
         log::last_time(&accepted).unwrap_or(Duration::MAX).min(*self.submitted.lock())
     }
 
+    /// Whether nodes were lost for long enough since the job last gained, or since its `start` if it has kept
+    /// beginning again from nothing.
+    fn may_have_got_nowhere(&self, start: Duration) -> bool {
+        let tries = log::times(&pattern!(SimEvent::Engine(Event::LeaderStarted { epoch: 0, .. })));
+        let has_kept_nothing =
+            tries.iter().filter(|&&time| time >= start).count() >= MIN_EXCUSING_LOSSES;
+        let has_stood_still = self.sim.world.now() >= *self.gained.lock() + MIN_EXCUSING_CHURN;
+        has_kept_losing_nodes(start) && (has_kept_nothing || has_stood_still)
+    }
+
     /// Checks that the cause which `error` gives is true, and could keep a job that began at `start`
     /// from finishing. Like a real user, this has only the error's text.
     fn check_failure(&self, workload: usize, error: &str, start: Duration) {
@@ -229,7 +244,7 @@ impl User {
         let causes: [(&[&str], bool); _] = [
             (&["changed"], (has_changed || is_redefined) && !error.contains("may have changed")),
             (&["crashes the process"], chunk_fault == Some(ChunkFault::Poison)),
-            (&["makes no net progress"], has_kept_losing_nodes(start)),
+            (&["makes no net progress"], self.may_have_got_nowhere(start)),
             (&[PANIC_MESSAGE], chunk_fault == Some(ChunkFault::Panics)),
             (&["was removed", "lost since"], wiped >= Some(start)),
             (&["simulated error", "does not answer"], stranded(Need::Store) >= MIN_EXCUSING_OUTAGE),

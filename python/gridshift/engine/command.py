@@ -132,8 +132,10 @@ class Command:
         return self._ended.wait(within_s)
 
     def close_stdin(self) -> None:
-        """Closes stdin, as the death of this process would."""
+        """Closes stdin, after a line that tells this from the death of this process."""
         assert self._process.stdin is not None
+        with contextlib.suppress(OSError, ValueError):  # It has ended, or was closed before.
+            os.write(self._process.stdin.fileno(), b"\n")
         self._process.stdin.close()
 
     def report(self) -> Report:

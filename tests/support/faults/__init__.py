@@ -74,6 +74,7 @@ class BadDisk:
 
     Its reads can also panic (`overlong-reads`), or end the process (`fatal-reads`), and
     looking for its links can hang (`hung-lookups`). `later-failing-reads` wait for `strike`.
+    `hung-reads` and `hung-writes` never return. `full-once` refuses the first large write.
 
     Permissions would not stop root, and mounts need privileges, so this wraps the C library.
     """

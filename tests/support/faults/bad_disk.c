@@ -37,12 +37,15 @@ static int refuses_to_write(int descriptor, size_t bytes) {
     static pthread_mutex_t head = PTHREAD_MUTEX_INITIALIZER;
     char path[PATH_MAX] = {0};
     if (!find_path(descriptor, path)) return 0;
+    while (strikes("hung-writes", path)) sleep(1);
     if (strikes("slow", path)) {
         pthread_mutex_lock(&head);
         usleep(bytes * 1e6 / atof(getenv("BAD_DISK_BYTES_PER_S")));
         pthread_mutex_unlock(&head);
     }
-    if (!strikes("full", path)) return 0;
+    static _Atomic int large_writes;
+    int is_full_once = bytes >= 1 << 20 && strikes("full-once", path) && !large_writes++;
+    if (!strikes("full", path) && !is_full_once) return 0;
     errno = ENOSPC;
     return 1;
 }
@@ -60,11 +63,19 @@ ssize_t pread64(int descriptor, void *data, size_t bytes, off64_t at) {
     char path[PATH_MAX] = {0};
     if (find_path(descriptor, path) && strikes("overlong-reads", path)) return bytes + 1;
     if (strikes("fatal-reads", path)) abort();
+    while (strikes("hung-reads", path)) pause();
     if (!access(getenv("BAD_DISK_WITNESS"), F_OK) && strikes("later-failing-reads", path)) {
         errno = EIO;
         return -1;
     }
     return REAL(pread64)(descriptor, data, bytes, at);
+}
+
+ssize_t read(int descriptor, void *data, size_t bytes) {
+    char path[PATH_MAX] = {0};
+    int may_hang = !strcmp("hung-reads", getenv("BAD_DISK_FAULT")) && find_path(descriptor, path);
+    while (may_hang && strikes("hung-reads", path)) pause();
+    return REAL(read)(descriptor, data, bytes);
 }
 
 int mkdir(const char *path, mode_t mode) {

@@ -40,7 +40,7 @@ pub(crate) const NUMBER_WORD_BYTES: usize = size_of::<[u64; 2]>();
 
 /// A compacted block has room for a [`BlockSet`] of this many 64-bit words, which holds any numbers
 /// below 524,288.
-const MAX_COMPACTED_NUMBER_WORDS: u64 = 8192;
+pub(crate) const MAX_COMPACTED_NUMBER_WORDS: u64 = 8192;
 
 /// The most that a partial block takes if each cell takes `cell_bytes`, and its [`BlockSet`] has
 /// `number_words` 64-bit words.

@@ -27,6 +27,18 @@ pub struct TileCosts {
 }
 
 impl TileCosts {
+    /// A closer bound than [`Self::compacted_bytes`], for a tile of so many `elements` whose blocks
+    /// have numbers below `numbers`.
+    pub fn compacted_bytes_below(&self, elements: u64, numbers: u64) -> Option<u64> {
+        let bytes = self.compacted_bytes?;
+        let Some(partial) = self.partial.filter(|_| self.values.is_none()) else {
+            return Some(bytes);
+        };
+        let word_bytes =
+            bytes.div_ceil(elements.clamp(1, crate::block::MAX_COMPACTED_NUMBER_WORDS));
+        Some(bytes.min(partial.block_bytes + numbers.div_ceil(64) * word_bytes))
+    }
+
     /// The costs at the owner of `parts` that are worked on one after another, and whose blocks share
     /// a table of `table_bytes`. What their senders cost is left out.
     pub(crate) fn at_owner(parts: &[Self], table_bytes: u64) -> Self {

@@ -71,7 +71,11 @@ impl GangDemand {
         nodes: usize,
     ) -> (Gang, Sizing) {
         let sizing = Sizing::new(task, source, gang);
-        let owners = sizing.passes(Gang { width: 1, ..gang }).unwrap_or(0);
+        let alone = Gang { width: 1, ..gang };
+        // A wide gang's short batches take more room than those of a lone node, which it can use too.
+        let fits = gang.width == 1 || sizing.passes(alone).is_some();
+        let sizing = if fits { sizing } else { Sizing::new(task, source, alone) };
+        let owners = sizing.passes(alone).unwrap_or(0);
         let wider = Gang { width: width_for_owners(owners, nodes), ..gang };
         if wider.width <= gang.width {
             return (gang, sizing);

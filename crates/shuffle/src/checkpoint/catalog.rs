@@ -6,6 +6,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
 use futures::{StreamExt, stream};
@@ -14,7 +15,10 @@ use gridshift_runtime::{NodeId, Peer, Scope};
 use gridshift_storage::{Result, Version};
 use gridshift_tuning::Timeouts;
 use parking_lot::Mutex;
-use tokio::{sync::watch, time::timeout};
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout},
+};
 
 use super::index::{Checkpoints, Index, blocks_hash};
 use crate::{
@@ -25,6 +29,8 @@ use crate::{
 
 /// How many indexes are read, or checkpoints removed, at once.
 const CONCURRENT_REQUESTS: usize = 16;
+/// From so many losses on, members save often for a while after each (journal 2801).
+const MIN_CHURN_LOSSES: u32 = 3;
 
 /// What one leader knows about the checkpoints of its sub-shuffle.
 pub(crate) struct Catalog {
@@ -37,6 +43,10 @@ pub(crate) struct Catalog {
     may_exist: AtomicBool,
     /// The members that are leaving.
     leaving: Mutex<BTreeMap<NodeId, LastDeliveries>>,
+    /// When the attempt's first member began.
+    began: Mutex<Instant>,
+    /// How often the gang has lost members or a leader, and when it last did.
+    losses: Mutex<(u32, Instant)>,
     listings_begun: AtomicU64,
     known: tokio::sync::Mutex<Known>,
 }
@@ -52,6 +62,13 @@ struct Known {
     newest: BTreeMap<u32, (u64, u64, SavedShard)>,
 }
 
+/// Moves `began` back so that it is at least `age` ago, and returns it.
+pub(crate) fn backdate(began: &Mutex<Instant>, age: Duration) -> Instant {
+    let mut began = began.lock();
+    *began = Instant::now().checked_sub(age).unwrap_or(*began).min(*began);
+    *began
+}
+
 impl Catalog {
     /// For the leader that has `epoch` others before it.
     pub fn new(scope: Scope, attempt: Arc<Attempt>, timeouts: Timeouts, epoch: u32) -> Self {
@@ -61,6 +78,8 @@ impl Catalog {
             known: Known { may_have_writers: !is_resumed || epoch > 0, ..Known::default() }.into(),
             versions: watch::Sender::default(),
             leaving: Mutex::default(),
+            began: Instant::now().into(),
+            losses: (epoch, Instant::now()).into(),
             listings_begun: AtomicU64::default(),
             scope,
             attempt,
@@ -71,6 +90,19 @@ impl Catalog {
     /// Records the inputs' `versions`, as they were listed when the term began.
     pub fn set_versions(&self, versions: &[Version]) {
         self.versions.send_replace(Some(Version::digest(versions)));
+    }
+
+    /// Records that members have gone. Those that go together count once.
+    pub fn on_members_lost(&self) {
+        let (count, last) = &mut *self.losses.lock();
+        if last.elapsed() > self.timeouts.peer() {
+            (*count, *last) = (*count + 1, Instant::now());
+        }
+    }
+
+    fn is_churning(&self) -> bool {
+        let (count, last) = *self.losses.lock();
+        count >= MIN_CHURN_LOSSES && last.elapsed() < self.timeouts.checkpoint_interval()
     }
 
     /// What to tell the member of `gang` that has sent `report`.
@@ -91,7 +123,15 @@ impl Catalog {
         });
         self.may_exist.fetch_or(report.is_leaving || report.has_checkpoint, Relaxed);
         let (versions, may_exist) = (*self.versions.borrow(), self.may_exist.load(Relaxed));
-        CheckpointStatus { versions, may_exist, members: gang.len(), last_deliveries }
+        let attempt_age = backdate(&self.began, report.attempt_age).elapsed();
+        CheckpointStatus {
+            versions,
+            may_exist,
+            members: gang.len(),
+            attempt_age,
+            is_churning: self.is_churning(),
+            last_deliveries,
+        }
     }
 
     fn open(&self) -> Option<Checkpoints> {
@@ -173,7 +213,8 @@ impl Catalog {
     /// Removes the checkpoints that newer ones replace, for as long as the term lasts.
     pub async fn keep_tidy(&self) {
         loop {
-            tokio::time::sleep(self.timeouts.checkpoint_interval() / 2).await;
+            let usual = self.timeouts.checkpoint_interval() / 2;
+            tokio::time::sleep(if self.is_churning() { self.timeouts.peer() } else { usual }).await;
             self.find(&[]).await;
         }
     }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Attempt, Batching, Compaction, InputOrder, Task, config::Batches, wire::SavedShard};
 
 /// Raise this with any change to an index, a tile's saved state, or an exchange's blocks or feedback.
-const CHECKPOINT_FORMAT: u32 = 1;
+const CHECKPOINT_FORMAT: u32 = 2;
 /// The number under which an index is encrypted. Pieces count up from 0.
 const INDEX_NUMBER: u32 = u32::MAX;
 
@@ -94,9 +94,30 @@ pub(crate) fn blocks_hash(attempt: &Attempt, batches: &Batches) -> u128 {
     for batch in 0..sizing.batches {
         for round in batches.rounds(batch) {
             let inputs = &batches.inputs(batch)[round.positions];
-            hash.update(bytemuck::cast_slice(&[round.block, inputs.len() as u32]));
+            hash.update(bytemuck::cast_slice(&[
+                batches.block_of(batch, round.number),
+                inputs.len() as u32,
+            ]));
             hash.update(bytemuck::cast_slice(inputs));
         }
     }
     hash.finish()
+}
+
+#[cfg(test)]
+mod schemas {
+    use gridshift_schema::{SchemaSnapshot, WireFormat};
+
+    #[test]
+    fn checkpoints() {
+        SchemaSnapshot::default()
+            .with::<super::Index>("index")
+            .with::<crate::owner::TileHeader>("header of a tile")
+            .check(
+                "checkpoints",
+                WireFormat::Postcard,
+                "CHECKPOINT_FORMAT",
+                super::CHECKPOINT_FORMAT,
+            );
+    }
 }

@@ -24,7 +24,7 @@ mod writes;
 
 pub use self::resume::FoundCheckpoint;
 pub(crate) use self::{
-    catalog::Catalog,
+    catalog::{Catalog, backdate},
     index::{Checkpoints, Index, Layout, blocks_hash},
     writes::CheckpointWrites,
 };

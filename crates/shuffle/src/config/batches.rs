@@ -65,8 +65,8 @@ pub enum Rounds {
 /// The part of a batch that is in memory at one time.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Round {
-    /// The number of the blocks that the round's inputs go into.
-    pub block: u32,
+    /// How many rounds of the whole batch come before this one.
+    pub number: u32,
     /// The round's positions among the batch's inputs.
     pub positions: Range<usize>,
 }
@@ -142,6 +142,8 @@ fn divide(total: u32, len_at: impl Fn(u32) -> u32) -> impl Iterator<Item = Range
 pub(crate) struct Batches {
     batching: Batching,
     blocks_per_batch: u32,
+    /// The most rounds that a batch has.
+    pub(super) max_rounds: u32,
     /// The inputs, in the order of reading.
     order: Vec<u32>,
     /// The position in `order` at which each batch starts, and then the end of the last one.
@@ -204,15 +206,16 @@ impl Batches {
         let all = Self {
             batching,
             blocks_per_batch,
+            max_rounds: batching.rounds_of(batching.max_inputs).count() as u32,
             order,
             starts,
             block_of_input: Vec::new(),
             homes: Vec::new(),
         };
         for batch in 0..all.starts.len() as u32 - 1 {
-            for Round { block, positions } in all.rounds(batch) {
+            for Round { number, positions } in all.rounds(batch) {
                 for &input in &all.inputs(batch)[positions] {
-                    block_of_input[input as usize] = block;
+                    block_of_input[input as usize] = all.block_of(batch, number);
                 }
             }
         }
@@ -230,10 +233,21 @@ impl Batches {
     /// The rounds of `batch`, in order.
     pub fn rounds(&self, batch: u32) -> impl Iterator<Item = Round> {
         let rounds = self.batching.rounds_of(self.inputs(batch).len() as u32).zip(0..);
-        rounds.map(move |(positions, index): (_, u32)| Round {
-            block: batch * self.blocks_per_batch + index.min(self.blocks_per_batch - 1),
-            positions,
-        })
+        rounds.map(|(positions, number)| Round { number, positions })
+    }
+
+    pub(super) fn count(&self) -> u32 {
+        self.starts.len() as u32 - 1
+    }
+
+    /// The numbers that the blocks of `batch` can have.
+    pub fn blocks_of(&self, batch: u32) -> Range<u32> {
+        batch * self.blocks_per_batch..(batch + 1) * self.blocks_per_batch
+    }
+
+    /// The number of the blocks that the inputs of this `round` of `batch` go into.
+    pub fn block_of(&self, batch: u32, round: u32) -> u32 {
+        batch * self.blocks_per_batch + round.min(self.blocks_per_batch - 1)
     }
 
     /// The batch that sends the blocks with this number.

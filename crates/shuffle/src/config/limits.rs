@@ -86,10 +86,18 @@ impl BlockLimits {
     }
 
     /// The length of the longest block of `tile`.
-    pub(super) fn block_bytes(&self, tile: &Tile, costs: &TileCosts) -> u64 {
+    pub(crate) fn block_bytes(&self, tile: &Tile, costs: &TileCosts) -> u64 {
         let values = costs.values.unwrap_or_default();
         values.bytes(self.block_elements(tile), self.max_pieces)
             + costs.partial.map_or(0, |partial| partial.block_bytes)
+    }
+
+    /// The most that the blocks of so many `elements` from so many inputs take together.
+    pub(crate) fn uncompacted_bytes(&self, costs: &TileCosts, elements: u64, pieces: u64) -> u64 {
+        let values = costs.values.unwrap_or_default();
+        values.bytes(elements, pieces)
+            + pieces.min(self.max_blocks) * (values.fixed_bytes + RECORD_OVERHEAD_BYTES)
+            + pieces.min(self.max_partials) * costs.partial.map_or(0, |partial| partial.block_bytes)
     }
 
     /// The most that the blocks of `tile`, which overlaps `pieces` inputs, take at its owner.
@@ -100,11 +108,7 @@ impl BlockLimits {
         pieces: u64,
         compaction: Compaction,
     ) -> u64 {
-        let values = costs.values.unwrap_or_default();
-        let uncompacted = values.bytes(tile.region.elements(), pieces)
-            + pieces.min(self.max_blocks) * (values.fixed_bytes + RECORD_OVERHEAD_BYTES)
-            + pieces.min(self.max_partials)
-                * costs.partial.map_or(0, |partial| partial.block_bytes);
+        let uncompacted = self.uncompacted_bytes(costs, tile.region.elements(), pieces);
         let next_block = self.block_bytes(tile, costs) + RECORD_OVERHEAD_BYTES;
         if let (Compaction::Pruning { multiple, draws }, Some(feedback)) =
             (compaction, costs.feedback)

@@ -10,6 +10,7 @@
 //! decided here changes the result.
 
 mod batches;
+mod block_label;
 mod group_order;
 mod limits;
 mod long_batches;
@@ -29,6 +30,7 @@ use self::sizer::{
 };
 pub(crate) use self::{
     batches::{Batches, Round},
+    block_label::BlockLabel,
     limits::{MIN_PADDED_RUN_BYTES, PAGE_BYTES, RECORD_OVERHEAD_BYTES, spill_range_bytes},
     stream_memory::StreamMemory,
 };

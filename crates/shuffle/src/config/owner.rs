@@ -80,6 +80,9 @@ impl OwnerSizing {
         let [kept, compacted] = [Compaction::Never, compaction.for_ownership(false)]
             .map(|compaction| TileSizes::new(sizer, flow, memory_bytes, compaction));
         let saves = (compacted.tile_bytes as f64) < kept.tile_bytes as f64 * MAX_COMPACTED_SHARE;
+        // Compaction makes room for the partial results of the batches that leaving readers cut.
+        let costs = &flow.candidate.costs;
+        let saves = saves || costs.values.is_none() && costs.compacted_bytes.is_some();
         let fits = compaction == Compaction::Eager
             || compacted.compacting_bytes <= memory_bytes / COMPACTION_MEMORY_DIVISOR;
         // Tiles that are pruned also need the memory for the worst case, in which their feedback fails.

@@ -113,7 +113,9 @@ impl LeaderDriver {
     pub fn reassign(&self, Assignment { gang, priority, .. }: &Assignment) {
         self.priority.set(*priority);
         if *self.gang.borrow() != *gang {
-            self.gang.send_replace(gang.clone());
+            if self.gang.send_replace(gang.clone()).iter().any(|peer| !gang.contains(peer)) {
+                self.checkpoints.on_members_lost();
+            }
             self.decide(|leader, now| leader.on_gang(now, gang));
         }
     }

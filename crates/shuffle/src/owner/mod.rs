@@ -15,6 +15,7 @@ mod error;
 mod finish;
 mod first_feedback;
 mod function;
+mod lacking;
 mod receive;
 mod restore;
 mod save;
@@ -36,23 +37,23 @@ use std::{
 use gridshift_events::Event;
 use gridshift_failure::{Failure, FailureKind};
 use gridshift_grid::Shard;
-use gridshift_reduce::BlockSet;
 use gridshift_timing::blocked;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::SemaphorePermit;
 use tokio::sync::{Semaphore, watch};
 
 pub use self::staging::StagingWrites;
-#[cfg(test)]
-pub(crate) use self::tile_buffer::records;
 pub use self::tile_call::{TileCall, child_bytes, child_spec};
 pub(crate) use self::{context::OwnerContext, save::SavedBlocks};
 use self::{
     error::ShardError,
+    lacking::Lacking,
     spill::{Spill, SpillError},
     tile::{MissingBlocks, OwnedTile},
     tile_buffer::TileBuffer,
 };
+#[cfg(test)]
+pub(crate) use self::{save::TileHeader, tile_buffer::records};
 use crate::{
     config::spill_range_bytes,
     health::Work,
@@ -270,19 +271,28 @@ impl Owner {
             if held.is_complete() {
                 continue;
             }
-            let mut sets: Vec<BlockSet> =
+            let mut sets: Vec<_> =
                 held.missing.iter().map(|missing| missing.lock().clone()).collect();
             sets.dedup();
             if let Some(last) = missing.last_mut().filter(|_| sets == last_sets) {
                 last.shards.push(held.index);
                 continue;
             }
-            let blocks = sets.iter().flat_map(BlockSet::iter);
+            let blocks = sets.iter().flat_map(|lacking| lacking.blocks.iter());
             let batches: BatchSet =
                 blocks.map(|block| self.context.batches.of_block(block)).collect();
+            let first_rounds = Lacking::common_first_rounds(&sets, &self.context.batches);
             match missing.last_mut() {
-                Some(last) if last.batches == batches => last.shards.push(held.index),
-                _ => missing.push(MissingBatches { shards: vec![held.index], batches }),
+                Some(last) if last.batches == batches && last.first_rounds == first_rounds => {
+                    last.shards.push(held.index);
+                }
+                _ => {
+                    missing.push(MissingBatches {
+                        shards: vec![held.index],
+                        batches,
+                        first_rounds,
+                    });
+                }
             }
             last_sets = sets;
         }

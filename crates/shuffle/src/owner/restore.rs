@@ -17,6 +17,7 @@ use crate::{
 };
 
 const DAMAGED: &str = "a data file is damaged";
+const NO_ROOM: &str = "a tile has no room for its blocks";
 
 impl Owner {
     /// Admits `shard` with what is `saved` of it in the checkpoint with that id, or else empty.
@@ -32,8 +33,8 @@ impl Owner {
             Some((id, SavedShard::Blocks(pieces))) => {
                 self.load(checkpoints, &shard.0, id, pieces).await
             }
-            Some((_, SavedShard::Staged { generation, receipt })) => {
-                match checkpoints.folder.adopt_staged(generation, &receipt.files).await {
+            Some((_, SavedShard::Staged { generation, mut receipt })) => {
+                match checkpoints.folder.adopt_staged(generation, &mut receipt.files).await {
                     Ok(true) => {
                         drop(shard);
                         let (elements, state) = (receipt.received, &self.context.report_state);
@@ -91,7 +92,12 @@ impl Owner {
                 progress = context.compute(Activity::Spill, insert).await?;
             }
             let is_whole = progress.tiles_begun == shard.tiles.len() && progress.bytes_left == 0;
-            if is_whole { Ok(()) } else { Err(DAMAGED.into()) }
+            if !is_whole {
+                return Err(DAMAGED.into());
+            }
+            let has_room =
+                shard.tiles.iter().all(|tile| tile.lock().has_room_for_the_rest(context));
+            if has_room { Ok(()) } else { Err(NO_ROOM.into()) }
         };
         if let Err(reason) = loading.await {
             shard.tiles.iter().zip(empty).for_each(|(tile, state)| tile.lock().reset(state));
@@ -124,7 +130,7 @@ impl LoadProgress {
             self.bytes_left = self.bytes_left.checked_sub(record_len(record)).ok_or(DAMAGED)?;
             return match shard.lock_tile(self.tiles_begun - 1).restore_block(context, record) {
                 Ok(true) => Ok(()),
-                Ok(false) => Err("a tile has no room for its blocks".into()),
+                Ok(false) => Err(NO_ROOM.into()),
                 Err(error) => Err(error.to_string()),
             };
         }

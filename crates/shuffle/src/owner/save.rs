@@ -51,8 +51,8 @@ const STAGING_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The record before a tile's blocks.
 #[derive(PartialEq, Serialize, Deserialize)]
-pub(super) struct TileHeader {
-    pub state: TileState,
+pub(crate) struct TileHeader {
+    pub(super) state: TileState,
     pub run_lens: Vec<usize>,
     /// Spilling reorders the runs, and their lengths may not show that.
     resident_bytes: u64,

@@ -10,11 +10,18 @@ use gridshift_runtime::{Buffer, NodeId, Reservation, size_class};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::{context::OwnerContext, error::ShardError, spill::SpillError, tile_buffer::TileBuffer};
+use super::{
+    context::OwnerContext,
+    error::ShardError,
+    lacking::Lacking,
+    spill::SpillError,
+    tile_buffer::{TileBuffer, counted_bytes},
+};
 use crate::{
-    config::Compaction,
+    config::{BlockLimits, Compaction, RECORD_OVERHEAD_BYTES},
     receipts::ReadSummary,
     wire::{
+        BatchSet,
         frame::BlockHeader,
         link::{FeedbackMessage, compress_feedback},
     },
@@ -43,7 +50,7 @@ pub(super) enum InsertOutcome {
 
 /// The numbers of the blocks that a tile is missing. They have a lock of their own: no batch is
 /// handed out during an inventory, and the tile's lock may be held for long (journal 040).
-pub(super) type MissingBlocks = Arc<Mutex<BlockSet>>;
+pub(super) type MissingBlocks = Arc<Mutex<Lacking>>;
 
 pub(super) struct OwnedTile {
     index: u32,
@@ -75,7 +82,7 @@ pub(super) struct OwnedTile {
 /// What a checkpoint has of a tile besides its blocks.
 #[derive(PartialEq, Serialize, Deserialize)]
 pub(super) struct TileState {
-    missing: BlockSet,
+    missing: Lacking,
     summary: ReadSummary,
     uses_feedback: bool,
     feedback: Option<Feedback>,
@@ -109,7 +116,7 @@ impl OwnedTile {
         Self {
             index,
             tile,
-            missing: Arc::new(Mutex::new(BlockSet::clone(&expected))),
+            missing: Arc::new(Mutex::new(Lacking::all_of(&expected))),
             expected,
             buffer,
             summary: ReadSummary::default(),
@@ -124,7 +131,7 @@ impl OwnedTile {
     }
 
     pub fn is_complete(&self) -> bool {
-        self.missing.lock().is_empty()
+        self.missing.lock().blocks.is_empty()
     }
 
     pub fn missing(&self) -> MissingBlocks {
@@ -272,14 +279,17 @@ impl OwnedTile {
         header: &BlockHeader,
         block: &[u8],
     ) -> Result<InsertOutcome, SpillError> {
-        if !self.missing.lock().contains(header.number) {
+        let (batches, codec) = (&context.batches, context.exchange.codec());
+        let label = batches.label(header.number);
+        let is_lacking = self.missing.lock().includes(batches, &self.expected, label);
+        if !is_lacking || label.is_cut && !self.can_spare(context, counted_bytes(codec, block)) {
             return Ok(InsertOutcome::Dropped);
         }
         if self.should_compact_before(context, block) {
             return Ok(InsertOutcome::NeedsCompaction);
         }
         self.buffer.push(context, block)?;
-        self.missing.lock().remove(header.number);
+        self.missing.lock().remove(batches, label);
         let step_before = self.due_step().max(self.step);
         self.summary += header.summary;
         Ok(if self.is_complete() {
@@ -289,6 +299,36 @@ impl OwnedTile {
         } else {
             InsertOutcome::Kept
         })
+    }
+
+    /// Whether the blocks that are yet to come are sure of their room, if a cut takes `bytes` of it.
+    fn can_spare(&self, context: &OwnerContext, bytes: u64) -> bool {
+        let (costs, limits) = (self.costs(context), context.sizing().blocks);
+        let compacted_bytes = costs
+            .compacted_bytes_below(self.tile.region.elements(), context.batches.exchange_numbers())
+            .filter(|_| context.sizing().owner.compaction != Compaction::Never);
+        let next_bytes = limits.block_bytes(&self.tile, &costs) + 2 * RECORD_OVERHEAD_BYTES;
+        if self.is_sized_for_pruning(context)
+            || compacted_bytes.is_some_and(|bytes| bytes + next_bytes <= self.buffer.limit_bytes())
+        {
+            return true;
+        }
+        let blocks = &self.missing.lock().blocks;
+        let batches: BatchSet =
+            blocks.iter().map(|block| context.batches.of_block(block)).collect();
+        let may_flush = costs.partial.is_some_and(|partial| partial.may_flush);
+        let max_partials = if may_flush { blocks.len() } else { batches.len() } as u64;
+        let to_come = BlockLimits { max_blocks: blocks.len() as u64, max_partials, ..limits };
+        let elements = self.tile.region.elements().saturating_sub(self.summary.elements);
+        let pieces =
+            context.sub_shuffle().pieces_of(self.index).min(to_come.max_blocks * limits.max_pieces);
+        bytes + to_come.uncompacted_bytes(&costs, elements, pieces) <= self.buffer.free_bytes()
+    }
+
+    /// Whether a tile that was restored has room for the rest. A larger node may have taken more cuts.
+    pub fn has_room_for_the_rest(&self, context: &OwnerContext) -> bool {
+        let has_cuts = !self.missing.lock().cuts.is_empty();
+        !has_cuts || self.can_spare(context, 0)
     }
 
     /// Compaction is due when the tile's reservation is used up, or when it would free so much of the
@@ -475,9 +515,11 @@ impl OwnedTile {
         chunks: &mut [&mut [u8]],
     ) -> Result<TileCounts, ShardError> {
         let (work_bytes, feedback) = (workspace.leftover_bytes(), self.feedback.take());
+        let mut expected = BlockSet::clone(&self.expected);
+        expected.union_with(&self.missing.lock().cuts);
         let counts = self.buffer.open(context.exchange.codec(), workspace, |blocks| {
             let received = Received { blocks, feedback: feedback.as_ref(), work_bytes };
-            context.exchange.receiver(&self.tile).finish(received, &self.expected, chunks)
+            context.exchange.receiver(&self.tile).finish(received, &expected, chunks)
         })?;
         self.buffer.clear();
         Ok(counts)

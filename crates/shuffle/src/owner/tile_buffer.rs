@@ -85,7 +85,7 @@ fn full_len(codec: &dyn BlockCodec, block: &[u8]) -> usize {
 }
 
 /// What `block` counts for against its tile's limit.
-fn counted_bytes(codec: &dyn BlockCodec, block: &[u8]) -> u64 {
+pub(super) fn counted_bytes(codec: &dyn BlockCodec, block: &[u8]) -> u64 {
     record_len(block).max(8 + full_len(codec, block)) as u64
 }
 
@@ -153,6 +153,11 @@ impl TileBuffer {
     /// Whether all blocks would still fit the tile's spill range if `block` were added.
     pub fn has_room_for(&self, codec: &dyn BlockCodec, block: &[u8]) -> bool {
         self.held_bytes + counted_bytes(codec, block) <= self.limit_bytes
+    }
+
+    /// The room that is left in the tile's spill range.
+    pub fn free_bytes(&self) -> u64 {
+        self.limit_bytes - self.held_bytes
     }
 
     /// Borrows memory for `block` if it needs any, and returns whether it can be kept without

@@ -25,7 +25,7 @@ use super::{
 };
 use crate::{
     appends::PartlyFilledHashes,
-    config::{Rounds, Sizing},
+    config::{BlockLabel, Rounds, Sizing},
     receipts::ReadSummary,
     wire::{
         ReadRequest,
@@ -39,6 +39,8 @@ pub(super) struct Batch {
     pub routes: Arc<Routes>,
     round: RoundBuffer,
     rounds_read: usize,
+    /// The batch, the round at which this reading began, and whether it has been [cut](Self::cut).
+    label: BlockLabel,
     /// The tiles that get blocks, in the order of sending, which keeps each owner's together.
     runs: Vec<RunSenders>,
     /// The first of `runs` that may still be due a block for the rounds read so far.
@@ -83,6 +85,12 @@ impl Batch {
             sender_scratch: buffer_pool.carve(&mut reservation, sizing.sender_scratch_bytes),
             round: RoundBuffer::new(context, reservation),
             rounds_read: if runs.is_empty() && !inputs.is_trial { inputs.rounds.len() } else { 0 },
+            label: BlockLabel {
+                batch: read.batch,
+                round: 0,
+                first_round: read.first_round,
+                is_cut: false,
+            },
             next_run: runs.len(),
             next_tile: 0,
             runs,
@@ -124,6 +132,20 @@ impl Batch {
         Ok(())
     }
 
+    /// Ends the reading here. The partial results of the rounds read so far are then due.
+    pub fn cut(&mut self) {
+        if self.rounds_read > 0 {
+            (self.label.is_cut, self.next_run, self.next_tile) = (true, 0, 0);
+        }
+    }
+
+    /// Whether the batch has been cut before the last input of `run`.
+    fn is_cut_for(&self, run: &TileRun) -> bool {
+        let is_unread =
+            |&last: &u32| last as usize >= self.inputs.rounds[self.rounds_read].positions.start;
+        self.label.is_cut && run.pieces.last().is_some_and(is_unread)
+    }
+
     pub fn rounds_read(&self) -> usize {
         self.rounds_read
     }
@@ -153,7 +175,9 @@ impl Batch {
     pub fn next_destination(&mut self, context: &ReaderContext) -> Option<Destination> {
         while let Some(RunSenders { run, .. }) = self.runs.get(self.next_run) {
             if self.next_tile < run.tiles.len()
-                && (sends_only_last(context) || !self.round.present(&run.pieces).is_empty())
+                && (sends_only_last(context)
+                    || !self.round.present(&run.pieces).is_empty()
+                    || self.is_cut_for(run))
             {
                 return Some(run.destination);
             }
@@ -200,6 +224,9 @@ impl Batch {
         compresses: bool,
         out: &mut [u8],
     ) -> BlockHeader {
+        let is_cut = self.is_cut_for(&self.runs[self.next_run].run);
+        let round = self.inputs.rounds[self.rounds_read - 1].number + u32::from(is_cut);
+        let label = BlockLabel { round, is_cut, ..self.label };
         let Self { runs, round, uncompressed, sender_scratch, .. } = self;
         let (RunSenders { run, senders }, mut unkept) =
             (&mut runs[self.next_run], TileSender::default());
@@ -208,9 +235,9 @@ impl Batch {
         let (chunks, hashes) = round.chunks(context, present);
         let partly_filled = mem::take(&mut tile.partly_filled) + round.partly_filled(present);
         let inputs = BlockInputs {
-            number: self.inputs.rounds[self.rounds_read - 1].block,
+            number: context.batches.number_in_exchange(label),
             chunks: &chunks,
-            feedback,
+            feedback: feedback.filter(|_| !is_cut),
             is_last: present.is_empty() || present.last() == run.pieces.last(),
         };
         let to = if compresses { &mut uncompressed[..] } else { &mut *out };
@@ -229,7 +256,8 @@ impl Batch {
         );
         let (elements, valid) = (written.elements, written.valid);
         let summary = ReadSummary { elements, valid, version_hashes, partly_filled };
-        BlockHeader { ownership, tile: index, number: inputs.number, len: len as u64, summary }
+        let number = context.batches.number_in_header(label);
+        BlockHeader { ownership, tile: index, number, len: len as u64, summary }
     }
 }
 

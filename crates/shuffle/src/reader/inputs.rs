@@ -50,11 +50,12 @@ impl BatchInputs {
             None => true,
         };
         let (mut numbers, mut rounds) = (Vec::new(), Vec::new());
-        for Round { block, positions } in context.batches.rounds(read.batch) {
+        let unread = context.batches.rounds(read.batch).skip(read.first_round as usize);
+        for Round { number, positions } in unread {
             let start = numbers.len();
             numbers.extend(all[positions].iter().copied().filter(is_needed));
             if numbers.len() > start {
-                rounds.push(Round { block, positions: start..numbers.len() });
+                rounds.push(Round { number, positions: start..numbers.len() });
             }
         }
         let mut inputs = Self {
@@ -81,7 +82,7 @@ impl BatchInputs {
         let numbers = context.batches.inputs(read.batch);
         let len = context.sizing().batching.max_round_inputs() as usize;
         let round =
-            |start: usize| Round { block: 0, positions: start..numbers.len().min(start + len) };
+            |start: usize| Round { number: 0, positions: start..numbers.len().min(start + len) };
         Self {
             numbers: numbers.to_vec(),
             rounds: (0..numbers.len()).step_by(len).map(round).collect(),

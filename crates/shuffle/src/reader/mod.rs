@@ -30,6 +30,7 @@ use std::{
 
 use gridshift_timing::Activity;
 use tokio::sync::{OnceCell, Semaphore, watch};
+use tokio_util::sync::CancellationToken;
 
 use self::{
     batch::Batch,
@@ -66,6 +67,8 @@ pub(crate) struct Reader {
     /// One permit for each batch in memory. CPU permits do not limit these batches: a paused batch has
     /// no CPU permit.
     in_memory: Semaphore,
+    /// Cancelled when long batches must send what they have, because the member is about to leave.
+    pub cut: CancellationToken,
 }
 
 impl Reader {
@@ -86,6 +89,7 @@ impl Reader {
             routes: watch::Sender::default(),
             feedback,
             in_memory,
+            cut: CancellationToken::new(),
         });
         let delivering = reader.clone().deliver_log();
         reader.context.scope.spawn(async { match delivering.await {} });

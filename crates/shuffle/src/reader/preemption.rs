@@ -195,6 +195,13 @@ impl Reader {
                 };
                 tokio::select! {
                     biased;
+                    () = self.cut.cancelled() => {
+                        // An owner takes a cut only after the blocks of the rounds before it.
+                        drop(in_flight.sending.write().await);
+                        self.log.deliver(read.batch).await;
+                        batch.cut();
+                        return Ok(Some((batch, CpuPermit::unmetered())));
+                    }
                     () = starvation, if is_borrowed || holds_fetches => {}
                     permit = resume => break permit?,
                 }
@@ -221,6 +228,7 @@ impl Reader {
         is_borrowed: bool,
     ) -> Result<(Batch, Fetches)> {
         let (context, permit_number) = (self.context.clone(), permit.number());
+        let cut = self.cut.clone();
         let reading = self.context.compute(Activity::Filtering, move || {
             let (mut batch, budgets, priority) =
                 (batch(&context), &context.budgets, &context.priority);
@@ -229,6 +237,7 @@ impl Reader {
                 batch.read_round(&context, fetches.round.take())?;
                 // An attempt that has ended has lost its permit too, so this also stops its work.
                 if batch.is_read()
+                    || cut.is_cancelled()
                     || batch.next_destination(&context).is_some()
                     || budgets.cpu_permits.is_preempted(permit_number)
                     || context.gate.is_behind_another_job()

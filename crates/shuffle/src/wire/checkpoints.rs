@@ -1,6 +1,6 @@
 //! The messages about checkpoints.
 
-use std::ops::Range;
+use std::{ops::Range, time::Duration};
 
 use gridshift_runtime::{AttemptId, Rpc};
 use serde::{Deserialize, Serialize};
@@ -34,6 +34,10 @@ pub(crate) struct CheckpointStatus {
     pub may_exist: bool,
     /// The size of the gang, whose members share the store.
     pub members: usize,
+    /// How long ago the attempt's first member began. All members save by this clock.
+    pub attempt_age: Duration,
+    /// Whether the gang keeps losing members, so that work which is not saved soon will be lost.
+    pub is_churning: bool,
     /// The sum over all leaving members. Only those members are told.
     pub last_deliveries: Option<LastDeliveries>,
 }

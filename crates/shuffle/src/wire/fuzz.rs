@@ -76,8 +76,13 @@ fn control_messages() {
         shards: vec![3],
     };
     let routes = Some(RoutingTable { version: 4, ownerships: vec![ownership] }.into());
-    let reads =
-        vec![ReadRequest { batch: 5, complete: [3].into(), repair: true, is_suspect: false }];
+    let reads = vec![ReadRequest {
+        batch: 5,
+        first_round: 0,
+        complete: [3].into(),
+        repair: true,
+        is_suspect: false,
+    }];
     let (read_state, throughput) = (ReadState::Reading, Some(RelativeThroughput::AVERAGE));
     let response = Report::encode_response(&Some(ReportResponse {
         checkpoints: super::CheckpointStatus::default(),

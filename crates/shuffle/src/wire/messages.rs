@@ -3,7 +3,13 @@
 //! A member sends a [`Report`], and the [`ReportResponse`] says what to do next. Reports are
 //! level-triggered: they carry state, not events. So any of them may be lost, and any leader may be new.
 
-use std::{collections::BTreeSet, fmt, ops::AddAssign, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    ops::AddAssign,
+    sync::Arc,
+    time::Duration,
+};
 
 use gridshift_failure::Failure;
 use gridshift_reduce::SparseBitSet;
@@ -62,12 +68,16 @@ pub(crate) struct MissingBatches {
     #[serde(with = "super::shard_runs")]
     pub shards: Vec<u32>,
     pub batches: BatchSet,
+    /// For each of those batches whose start all the shards have, the first round that one lacks.
+    pub first_rounds: BTreeMap<u32, u32>,
 }
 
 /// Tells a reader to read one batch, and to send its blocks.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct ReadRequest {
     pub batch: u32,
+    /// The round to begin with. A reader that left has delivered those before it.
+    pub first_round: u32,
     /// The ownerships that need no blocks of the batch. Any others get theirs, also those that are
     /// made after this request.
     pub complete: BTreeSet<u64>,
@@ -185,6 +195,8 @@ pub(crate) struct Report {
     pub is_leaving: bool,
     /// Whether the member has begun to save a checkpoint.
     pub has_checkpoint: bool,
+    /// How long ago the attempt's first member began, as far as this one knows.
+    pub attempt_age: Duration,
     /// The elements that have arrived for the shards that the member holds.
     pub held_elements: u64,
     /// For how long the member has had work of this attempt in hand, or frames on their way to its

@@ -13,22 +13,28 @@ use futures::{StreamExt, future::select, stream};
 use gridshift_events::Event;
 use gridshift_runtime::{Peer, Rpc};
 use gridshift_storage::Result;
+use parking_lot::Mutex;
 use tokio::{
-    sync::watch,
+    sync::{Notify, watch},
     time::{Instant, sleep, timeout, timeout_at},
 };
 use tokio_util::sync::CancellationToken;
 
 use crate::{
     Reuse,
-    checkpoint::{CheckpointWrites, Checkpoints, Index, Layout, blocks_hash},
+    checkpoint::{CheckpointWrites, Checkpoints, Index, Layout, backdate, blocks_hash},
     context::AttemptContext,
     owner::{NewShard, Owner, SavedBlocks},
+    reader::Reader,
     wire::{CheckpointStatus, FindCheckpoints, LastDeliveries, NewestCheckpoints, SavedShard},
 };
 
 /// A periodic checkpoint may take the time since the last one divided by this.
 const PERIODIC_COST_DIVISOR: u32 = 40;
+/// [`PERIODIC_COST_DIVISOR`] while the gang keeps losing members.
+const CHURN_COST_DIVISOR: u32 = 2;
+/// Members then save once in so many peer timeouts.
+const CHURN_PERIOD_PEER_TIMEOUTS: u32 = 2;
 /// The speed at which a member is taken to save, until it has measured that.
 const ASSUMED_BYTES_PER_S: f64 = 200e6;
 /// The speed that a whole gang is taken to get from the store for its first periodic checkpoint.
@@ -56,6 +62,10 @@ pub(crate) struct Checkpointer {
     saved_receipts: AtomicUsize,
     /// Ends periodic checkpoints.
     leaving: CancellationToken,
+    /// When the attempt's first member began.
+    began: Mutex<Instant>,
+    /// Signalled when the next periodic checkpoint is due at another time.
+    rescheduled: Notify,
 }
 
 /// What one checkpoint may cost.
@@ -71,7 +81,42 @@ struct Limits {
 impl Checkpointer {
     pub fn new(context: Arc<AttemptContext>, owner: Arc<Owner>) -> Self {
         let (checkpoints, versions, status, revision, saved_receipts, leaving) = Default::default();
-        Self { context, owner, checkpoints, versions, status, revision, saved_receipts, leaving }
+        let began = Instant::now().into();
+        Self {
+            context,
+            owner,
+            checkpoints,
+            versions,
+            status,
+            revision,
+            saved_receipts,
+            leaving,
+            began,
+            rescheduled: Notify::new(),
+        }
+    }
+
+    pub fn attempt_age(&self) -> Duration {
+        self.began.lock().elapsed()
+    }
+
+    /// Waits for the next time at which the whole gang saves, and returns the period. The input is read again from the oldest
+    /// checkpoint of any shard, so a member that has joined late must not save by a clock of its own.
+    async fn next_period(&self) -> Duration {
+        let (timeouts, asked) = (self.context.worker.timeouts, Instant::now());
+        loop {
+            let is_churning = self.status.borrow().is_churning;
+            let period = if is_churning {
+                CHURN_PERIOD_PEER_TIMEOUTS * timeouts.peer()
+            } else {
+                timeouts.min_unsaved_work()
+            };
+            let began = *self.began.lock();
+            let due = began + period * ((asked - began).div_duration_f64(period) as u32 + 1);
+            if timeout_at(due, self.rescheduled.notified()).await.is_err() {
+                return period;
+            }
+        }
     }
 
     fn checkpoints(&self) -> Option<&Arc<Checkpoints>> {
@@ -84,7 +129,11 @@ impl Checkpointer {
         if let Some(versions) = status.versions {
             self.versions.get_or_init(|| versions);
         }
-        self.status.send_replace(status);
+        let is_late = status.attempt_age > self.attempt_age() + self.context.worker.timeouts.peer();
+        backdate(&self.began, status.attempt_age);
+        if self.status.send_replace(status).is_churning != status.is_churning || is_late {
+            self.rescheduled.notify_one();
+        }
     }
 
     /// Gives the owner its new `shards`, each as the newest usable checkpoint has it, or else empty.
@@ -120,21 +169,22 @@ impl Checkpointer {
     /// Saves a checkpoint whenever that costs little beside the work that it protects. Returns when one
     /// has failed, or the member leaves.
     pub async fn save_periodically(&self) {
-        let timeouts = self.context.worker.timeouts;
-        let (mut blocks_at, mut measured_bytes_per_s) = (Instant::now(), None);
+        let (mut blocks_at, mut measured_bytes_per_s) = (None, None);
         let saving = async {
             loop {
-                sleep(timeouts.min_unsaved_work()).await;
-                let members = self.status.borrow().members as f64;
-                let assumed = ASSUMED_BYTES_PER_S.min(ASSUMED_STORE_BYTES_PER_S / members);
-                let (began, time) = (Instant::now(), blocks_at.elapsed() / PERIODIC_COST_DIVISOR);
+                let period = self.next_period().await;
+                let CheckpointStatus { members, is_churning, .. } = *self.status.borrow();
+                let divisor = if is_churning { CHURN_COST_DIVISOR } else { PERIODIC_COST_DIVISOR };
+                let assumed = ASSUMED_BYTES_PER_S.min(ASSUMED_STORE_BYTES_PER_S / members as f64);
+                let unsaved = blocks_at.unwrap_or(*self.began.lock()).elapsed().max(period);
+                let (began, time) = (Instant::now(), unsaved / divisor);
                 // A margin, since one save that runs out of time is the last.
                 let max_bytes = measured_bytes_per_s.map_or(assumed, |speed: f64| speed / 2.0)
                     * time.as_secs_f64();
                 let limits = Limits { max_bytes, deadline: began + time, is_leaving: false };
                 let Some(bytes) = Box::pin(self.save(limits)).await else { return };
                 if bytes > 0 {
-                    blocks_at = Instant::now();
+                    blocks_at = Some(Instant::now());
                 }
                 if bytes >= MIN_MEASURED_BYTES {
                     measured_bytes_per_s = Some(bytes as f64 / began.elapsed().as_secs_f64());
@@ -144,29 +194,41 @@ impl Checkpointer {
         self.leaving.run_until_cancelled(saving).await;
     }
 
-    /// Lets the batches in hand be delivered, and saves a checkpoint, all within `notice`.
-    pub async fn hand_over(&self, notice: Duration) {
-        let (deadline, timeouts) = (Instant::now() + notice, self.context.worker.timeouts);
+    /// Waits until the leaving members have delivered their batches, or nothing moves.
+    async fn await_deliveries(&self) {
+        let (mut status, timeouts) = (self.status.subscribe(), self.context.worker.timeouts);
+        let mut seen = None;
+        while seen.is_none_or(|seen: LastDeliveries| seen.batches_left > 0) {
+            let change = status.wait_for(|status| status.last_deliveries != seen);
+            let Ok(Ok(now)) = timeout(timeouts.last_deliveries(), change).await else { return };
+            seen = now.last_deliveries;
+        }
+    }
+
+    /// Lets `reader` deliver what it has of its batches, and saves a checkpoint, all within `notice`.
+    pub async fn hand_over(&self, reader: &Reader, notice: Duration) {
+        let deadline = Instant::now() + notice;
         self.leaving.cancel();
         if self.checkpoints().is_none() {
             return;
         }
         // While deliveries go on, waiting saves reads. But it must leave twice the time that saving takes.
-        let mut status = self.status.subscribe();
-        let deliveries = async {
-            let mut seen = None;
-            while seen.is_none_or(|seen: LastDeliveries| seen.batches_left > 0) {
-                let change = status.wait_for(|status| status.last_deliveries != seen);
-                let Ok(Ok(now)) = timeout(timeouts.last_deliveries(), change).await else { return };
-                seen = now.last_deliveries;
-            }
+        let wait = async |divisor: u32| {
+            let patience = async {
+                let saving =
+                    Duration::from_secs_f64(self.held_bytes().await as f64 / ASSUMED_BYTES_PER_S);
+                sleep((notice * 3 / 4).saturating_sub(2 * saving).max(notice / 10) / divisor).await;
+            };
+            let (deliveries, patience) = (pin!(self.await_deliveries()), pin!(patience));
+            timeout(notice / 2 / divisor, select(deliveries, patience)).await.ok();
         };
-        let patience = async {
-            let saving =
-                Duration::from_secs_f64(self.held_bytes().await as f64 / ASSUMED_BYTES_PER_S);
-            sleep((notice * 3 / 4).saturating_sub(2 * saving).max(notice / 10)).await;
-        };
-        timeout(notice / 2, select(pin!(deliveries), pin!(patience))).await.ok();
+        if self.context.batches.can_be_cut() {
+            wait(2).await;
+            reader.cut.cancel();
+            wait(2).await;
+        } else {
+            wait(1).await;
+        }
         // A quarter of the time is kept for the index, or for removing the files.
         let max_bytes = 2.0 * ASSUMED_BYTES_PER_S * notice.as_secs_f64();
         let limits = Limits { max_bytes, deadline: deadline - notice / 4, is_leaving: true };
@@ -185,6 +247,12 @@ impl Checkpointer {
         }
     }
 
+    /// Waits until a leader has listed the inputs, and returns the digest of their versions.
+    async fn listed_versions(&self) -> u128 {
+        self.status.subscribe().wait_for(|_| self.versions.get().is_some()).await.ok();
+        *self.versions.get().expect("it was waited for")
+    }
+
     async fn held_bytes(&self) -> u64 {
         let owner = self.owner.clone();
         self.context.scope.blocking(move || owner.held_bytes()).await
@@ -193,9 +261,7 @@ impl Checkpointer {
     /// Saves the member's receipts, and its blocks if the `limits` allow. Returns the bytes of the
     /// saved blocks. `None` if it has failed, and then leaves no file.
     async fn save(&self, limits: Limits) -> Option<u64> {
-        let (Some(checkpoints), Some(&versions)) = (self.checkpoints(), self.versions.get()) else {
-            return Some(0);
-        };
+        let Some(checkpoints) = self.checkpoints() else { return Some(0) };
         let (context, held_bytes) = (&self.context, self.held_bytes().await);
         let block_bytes = if held_bytes as f64 <= limits.max_bytes { held_bytes } else { 0 };
         if block_bytes == 0 {
@@ -204,10 +270,20 @@ impl Checkpointer {
                 return Some(0);
             }
         }
-        let (folder, patience) = (&checkpoints.folder, context.worker.timeouts.peer());
-        if !matches!(timeout(patience, folder.is_wanted()).await, Ok(Ok(true))) {
-            return Some(0);
-        }
+        let patience = limits.deadline.max(Instant::now() + context.worker.timeouts.peer());
+        let asking = async {
+            let is_wanted = checkpoints.folder.is_wanted().await?;
+            Result::<_>::Ok(if is_wanted { Some(self.listed_versions().await) } else { None })
+        };
+        let versions = match timeout_at(patience, Box::pin(asking)).await {
+            Ok(Ok(Some(versions))) => versions,
+            Ok(Ok(None)) => return Some(0),
+            Ok(Err(_)) | Err(_) => {
+                let reason = "DEST does not answer, or the input is not listed yet".into();
+                Event::CheckpointFailed { reason }.emit();
+                return Some(0);
+            }
+        };
         context.report_state.update_now(|pending| pending.has_checkpoint = true);
         let reason = match Box::pin(self.write(checkpoints, versions, block_bytes, limits)).await {
             Ok(Some(bytes)) => return Some(bytes),

@@ -11,13 +11,15 @@ use std::{
     io,
     sync::{
         Arc, OnceLock, Weak,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
 
 use gridshift_failure::{Failure, FailureKind};
-use gridshift_runtime::{GateTicket, LongPolls, Peer, Priority, Probe, ReadState, Rpc, Scope};
+use gridshift_runtime::{
+    Budgets, GateTicket, LongPolls, Peer, Priority, Probe, ReadState, Rpc, Scope,
+};
 use gridshift_storage::StoreWatch;
 use gridshift_timing::{Activity, Timer};
 use parking_lot::Mutex;
@@ -25,6 +27,7 @@ use tokio::{
     sync::watch,
     time::{Instant, timeout},
 };
+use tokio_util::sync::DropGuard;
 
 use super::checkpointer::Checkpointer;
 use crate::{
@@ -45,6 +48,7 @@ const PRESSURE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A node's reader and owner in one attempt. It outlives changes of leader.
 pub(crate) struct Member {
     worker: Arc<WorkerContext>,
+    /// The scope of the reader and the owner. Reports go on after it has ended.
     scope: Scope,
     attempt: Arc<Attempt>,
     /// A random number that tells this member from an earlier one on the same node.
@@ -67,8 +71,10 @@ pub(crate) struct Member {
     /// What the roles share. It outlives the member if one of their threads does.
     context: OnceLock<Weak<AttemptContext>>,
     started_at: Instant,
-    /// Whether the node's scratch disk did not hang when the member started.
-    may_use_scratch: bool,
+    /// False for as long as the scratch disk has hung since before the member started.
+    may_use_scratch: AtomicBool,
+    /// Dropping this ends `scope`.
+    ends_roles: Mutex<Option<DropGuard>>,
 }
 
 /// What the current leader has acknowledged. It is reset whenever the leader's term changes.
@@ -97,13 +103,14 @@ impl Member {
     /// Starts a member, which reports at once and reserves its memory meanwhile.
     pub fn start(
         worker: Arc<WorkerContext>,
-        scope: Scope,
+        scope: &Scope,
         attempt: Arc<Attempt>,
         assignment: &Assignment,
         fatal_error: Arc<OnceLock<Failure>>,
     ) -> Arc<Self> {
         worker.attempts.fetch_add(1, Relaxed);
         let priority = Priority::new(attempt.job, assignment.priority);
+        let (roles, ends_roles) = scope.child();
         let member = Arc::new(Self {
             number: scope.host().random(),
             leader: watch::Sender::new((assignment.leader.clone(), assignment.epoch)),
@@ -118,15 +125,29 @@ impl Member {
             fatal_error,
             context: OnceLock::new(),
             started_at: Instant::now(),
-            may_use_scratch: !worker.budgets.is_scratch_hung(),
+            may_use_scratch: (!worker.budgets.is_scratch_hung()).into(),
+            ends_roles: Some(ends_roles).into(),
             worker,
-            scope,
+            scope: roles,
             attempt,
         });
         member.reassign(assignment);
         member.scope.spawn(member.clone().set_up());
-        member.scope.spawn(member.clone().report_to_leaders());
+        scope.spawn(member.clone().report_to_leaders());
         member
+    }
+
+    /// Fails the member and ends its roles if the scratch disk has begun to hang. Their threads then report
+    /// nothing, and their tasks hold permits that the leader and other attempts need (journal 2800).
+    fn stop_if_scratch_hangs(&self) {
+        let is_hung = self.worker.budgets.is_scratch_hung();
+        if self.may_use_scratch.fetch_or(!is_hung, Relaxed)
+            && is_hung
+            && self.ends_roles.lock().take().is_some()
+        {
+            let failure = Failure::new(FailureKind::InsufficientResources, Budgets::HUNG_SCRATCH);
+            self.report_state.fail(MemberError { failure, local: true });
+        }
     }
 
     /// Applies a change of priority or of leader.
@@ -152,8 +173,8 @@ impl Member {
     /// Takes no more work, and saves a checkpoint, within `notice`.
     pub async fn hand_over(&self, notice: Duration) {
         self.report_state.update_now(|pending| pending.is_leaving = true);
-        if let Some(checkpointer) = self.checkpointer.get() {
-            self.scope.within(Box::pin(checkpointer.hand_over(notice))).await;
+        if let Some((checkpointer, (reader, _))) = self.checkpointer.get().zip(self.roles.get()) {
+            self.scope.within(Box::pin(checkpointer.hand_over(reader, notice))).await;
         }
     }
 
@@ -297,19 +318,9 @@ impl Member {
         pending.store_waits.update(self.timer.collected(), cores, is_reading)
     }
 
-    /// Why the member cannot go on, if it cannot. Threads that hang on the scratch disk report nothing.
-    fn error(&self, pending: &PendingReport) -> Option<MemberError> {
-        let budgets = &self.worker.budgets;
-        let hung_disk = || {
-            let fault = budgets.scratch_fault().filter(|_| budgets.is_scratch_hung())?;
-            let failure = Failure::new(FailureKind::InsufficientResources, fault);
-            self.may_use_scratch.then_some(MemberError { failure, local: true })
-        };
-        pending.error.as_ref().or(pending.transient_error.as_ref()).cloned().or_else(hung_disk)
-    }
-
     /// The member's current state, with all that the leader of `session` has not acknowledged.
     fn report(&self, session: &LeaderSession) -> Report {
+        self.stop_if_scratch_hangs();
         let (budgets, owner) = (&self.worker.budgets, self.owner());
         let held_elements = owner.map_or(0, |owner| owner.held_elements());
         let scratch_fault = budgets.scratch_fault();
@@ -359,8 +370,12 @@ impl Member {
             wants_reads: if pending.is_leaving { 0 } else { usual_reads + ahead },
             is_leaving: pending.is_leaving,
             has_checkpoint: pending.has_checkpoint,
+            attempt_age: self
+                .checkpointer
+                .get()
+                .map_or(Duration::ZERO, |saver| saver.attempt_age()),
             cannot_reach: pending.cannot_reach.clone(),
-            error: self.error(&pending),
+            error: pending.error.as_ref().or(pending.transient_error.as_ref()).cloned(),
             space_fault: scratch_fault.or_else(|| self.worker.stuck_memory.fault_since(placed_at)),
             waiting_for: pending.waiting_for(is_behind_another_job),
             is_behind_another_job,

@@ -233,7 +233,7 @@ impl Worker {
             // The leader's reads are no progress, so the member's are counted apart.
             let (scope, guard) = scope.0.watched_by(watch.child()).child();
             let (worker, attempt) = (self.context.clone(), attempt.clone());
-            (Member::start(worker, scope, attempt, assignment, fatal_error.clone()), guard)
+            (Member::start(worker, &scope, attempt, assignment, fatal_error.clone()), guard)
         });
         let priority = Priority::new(attempt.job, assignment.priority);
         AttemptHandle {

@@ -252,9 +252,8 @@ fn more_nodes_fail_no_job_that_fits_fewer() {
     assert_eq!(run(&scenario).violation, None);
 }
 
-/// A known issue: a submission is checked only with the widest gang (journal 2120).
+/// A submission was checked only with the widest gang (journal 2805).
 #[test]
-#[should_panic(expected = "no plan fits")]
 fn more_nodes_refuse_no_job_that_fits_fewer() {
     assert_eq!(run(&Scenario::draw_with_splits(96_015_806)).violation, None);
 }

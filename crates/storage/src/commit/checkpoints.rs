@@ -20,6 +20,8 @@ use crate::{Cipher, Error, Purpose, Result, fs::OpenRoot};
 
 /// The most names that are listed in a user's DEST.
 const MAX_LISTED_NAMES: u64 = 20_000;
+/// How many later jobs are looked for, one after another.
+const MAX_SUCCESSORS: u32 = 64;
 /// The largest index that is read.
 const MAX_INDEX_BYTES: u64 = 16 << 20;
 
@@ -47,6 +49,29 @@ impl Destination {
         // Like a cached result, a checkpoint must not take the last space of a volume.
         dest.client.extensions.insert(Purpose::ResultCache);
         CheckpointFolder { dest, claim, sub_shuffle }
+    }
+
+    /// Whether a later job than that of `claim` has taken over, and has not ended. The checkpoints are then that job's.
+    async fn has_successor(&self, claim: Claim) -> Result<bool> {
+        let mut last = claim;
+        while last.generation - claim.generation < MAX_SUCCESSORS
+            && self.client.len(&layout::generation(claim.id, last.generation + 1)).await?.is_some()
+        {
+            last.generation += 1;
+        }
+        Ok(last != claim && self.client.len(&layout::closed(last)).await?.is_none())
+    }
+
+    /// Removes all checkpoints at the end of the job that has `claim`, unless a later job may go on from them.
+    pub(super) async fn remove_checkpoints(&self, claim: Claim) -> Result<()> {
+        let (client, checkpoints) = (&self.client, layout::checkpoints(claim.id));
+        // Most jobs have none. Only a file system can have an empty folder to remove.
+        let has_none =
+            !client.is_file_system() && client.list(&checkpoints, 1, Some).await?.is_empty();
+        if has_none || self.has_successor(claim).await? {
+            return Ok(());
+        }
+        client.remove_tree(&checkpoints).await
     }
 
     /// Removes the checkpoints of all sub-shuffles, because the store is full.
@@ -195,8 +220,11 @@ impl CheckpointFolder {
         self.dest.client.remove_tree(&self.data(id)).await
     }
 
-    /// Removes all checkpoints of the sub-shuffle.
+    /// Removes all checkpoints of the sub-shuffle, unless a later job may go on from them.
     pub async fn remove_all(&self) -> Result<()> {
+        if self.dest.has_successor(self.claim).await? {
+            return Ok(());
+        }
         self.dest.client.remove_tree(&self.folder()).await?;
         // While the job is open, another sub-shuffle may rely on the private folder around this one.
         if self.dest.is_open_to(self.claim).await? {
@@ -207,7 +235,7 @@ impl CheckpointFolder {
 
     /// Returns whether `files`, which the job of `generation` has staged, are all intact and staged for this job.
     /// Those of an earlier job are moved here. The slot must be open, so that theirs is aborted.
-    pub async fn adopt_staged(&self, generation: u32, files: &[Staged]) -> Result<bool> {
+    pub async fn adopt_staged(&self, generation: u32, files: &mut Vec<Staged>) -> Result<bool> {
         let (client, slot) = (&self.dest.client, SlotId::new(self.claim, self.sub_shuffle));
         let (theirs, ours) = (SlotId { generation, ..slot }.staging(), slot.staging());
         let move_of = |file: &Staged| Move {
@@ -218,12 +246,14 @@ impl CheckpointFolder {
             mode: PutMode::Create,
             replaced: None,
         };
-        let moves: Vec<_> = files.iter().map(move_of).collect();
+        // A chunk of a repository is not staged, but written under a name that no other write has.
+        let is_chunk = |file: &Staged| self.dest.new_chunk(slot, &file.key).is_some();
+        let moves: Vec<_> = files.iter().filter(|file| !is_chunk(file)).map(move_of).collect();
         if generation < slot.generation {
             client.place(&moves, CONCURRENT_COMMIT_REQUESTS, || async { Ok(()) }).await?;
         }
-        let are_intact = each(files, CONCURRENT_COMMIT_REQUESTS, |file| async {
-            let name = layout::staged(&ours, file);
+        let are_intact = each(&files[..], CONCURRENT_COMMIT_REQUESTS, |file| async {
+            let name = if is_chunk(file) { file.chunk_key() } else { layout::staged(&ours, file) };
             match self.dest.look(&name, Expected::of(file, None)).await? {
                 Found::Own(_) => Ok(client.durable_len(&name).await?.is_some()),
                 Found::Nothing => Ok(false),
@@ -231,6 +261,18 @@ impl CheckpointFolder {
                 _ => client.remove(&name, vec![name.clone()]).await.map(|()| false),
             }
         });
-        Ok(!are_intact.await?.contains(&false))
+        if are_intact.await?.contains(&false) {
+            return Ok(false);
+        }
+        // A running garbage collection may have listed a chunk's old name (journal 2272).
+        let renamed = each(&files[..], CONCURRENT_COMMIT_REQUESTS, |file| async move {
+            let Some((writer, name)) = self.dest.new_chunk(slot, &file.key) else {
+                return Ok(file.clone());
+            };
+            Box::pin(self.dest.copy_chunk(file, name)).await?;
+            Ok(Staged { writer, ..file.clone() })
+        });
+        *files = renamed.await?;
+        Ok(true)
     }
 }

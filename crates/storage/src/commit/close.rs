@@ -57,9 +57,9 @@ impl Destination {
 
         // Aborted staging and checkpoints are deleted first, because publishing may need the space.
         let limits = &claim.limits;
-        let checkpoints = layout::checkpoints(claim.id);
+        let remove_checkpoints = Box::pin(self.remove_checkpoints(claim));
         let (FilledSlots { slots, surplus }, ()) =
-            try_join!(self.filled_slots(revision, limits), self.client.remove_tree(&checkpoints))?;
+            try_join!(self.filled_slots(revision, limits), remove_checkpoints)?;
         let is_aborted = |slot: &&SlotId| slots.binary_search(slot).is_err();
         let aborted: Vec<_> = unswept.iter().filter(is_aborted).collect();
         each(&aborted, self.sweeps_at_once(), |&&slot| self.sweep(slot)).await?;

@@ -23,6 +23,7 @@ use rustix::{
 };
 
 use super::{MAX_KEY_DEPTH, MAX_PATH_DEPTH, NO_LINKS, direct, is_unfinished, walk::DirectoryWalk};
+use crate::{Purpose, Volume};
 
 /// What to do with a symbolic link on the way to a name.
 #[derive(Clone, Copy, Debug)]
@@ -373,6 +374,15 @@ impl UnfinishedFile {
             offset += piece.len() as u64;
         }
         Ok(())
+    }
+
+    /// Writes one part of a job's file, through the account of its volume if that has one.
+    pub(super) fn write_part(&self, offset: u64, part: &PutPayload) -> io::Result<()> {
+        let write = || self.write_at(offset, part);
+        match Volume::holding(&self.file) {
+            Some(volume) => volume.write(Purpose::Job, part.content_length() as u64, write),
+            None => write(),
+        }
     }
 
     /// Syncs the file and gives it the target's name. Without `replace`, fails if that is taken.

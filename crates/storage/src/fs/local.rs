@@ -19,8 +19,9 @@ use object_store::{
 };
 
 use super::{
-    ClaimedFolder, Links, NoSync, OpenRoot, SyncBeforeRead, direct, get_result, if_found,
-    is_unfinished, local_listing, open_unless_pipe, store_error,
+    ClaimedFolder, Links, NoSync, OpenRoot, SyncBeforeRead, confined::despite_sweeps, direct,
+    get_result, if_found, is_unfinished, local_listing, open_unless_pipe, store_error,
+    upload::FolderUpload,
 };
 use crate::error::io_kind;
 
@@ -182,7 +183,11 @@ impl ObjectStore for LocalFolder {
         options: PutMultipartOptions,
     ) -> Result<Box<dyn MultipartUpload>> {
         self.check_is_claimed(&options.extensions).await?;
-        self.files.put_multipart_opts(key, options).await
+        let begin = |path: &std::path::Path| {
+            let top = OpenRoot::open("/".as_ref(), Links::Follow)?;
+            despite_sweeps(|| top.prepare(&path.to_string_lossy()[1..])?.begin_file())
+        };
+        Ok(Box::new(FolderUpload::new(key.clone(), self.on_path(key, begin).await?)))
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {

@@ -21,6 +21,7 @@ pub(crate) mod mounts;
 mod root;
 mod trash;
 pub(crate) mod tree;
+mod upload;
 mod walk;
 
 use std::{

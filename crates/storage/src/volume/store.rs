@@ -7,7 +7,7 @@ use futures::stream::BoxStream;
 use object_store::{
     CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
     PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult, RenameOptions, Result,
-    UploadPart, path::Path,
+    path::Path,
 };
 use tokio::sync::OnceCell;
 
@@ -89,11 +89,8 @@ impl<S: ObjectStore> ObjectStore for AccountedStore<S> {
         key: &Path,
         options: PutMultipartOptions,
     ) -> Result<Box<dyn MultipartUpload>> {
-        let upload = self.folder.put_multipart_opts(key, options).await?;
-        Ok(match self.volume().await? {
-            Some(volume) => Box::new(AccountedUpload { upload, key: key.clone(), volume }),
-            None => upload,
-        })
+        // A part can be repeated only by whoever knows its offset, so the upload keeps its own account.
+        self.folder.put_multipart_opts(key, options).await
     }
 
     async fn get_opts(&self, key: &Path, options: GetOptions) -> Result<GetResult> {
@@ -121,38 +118,5 @@ impl<S: ObjectStore> ObjectStore for AccountedStore<S> {
 
     async fn rename_opts(&self, from: &Path, to: &Path, options: RenameOptions) -> Result<()> {
         self.folder.rename_opts(from, to, options).await
-    }
-}
-
-struct AccountedUpload {
-    upload: Box<dyn MultipartUpload>,
-    key: Path,
-    volume: Arc<Volume>,
-}
-
-impl fmt::Debug for AccountedUpload {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.upload.fmt(f)
-    }
-}
-
-#[async_trait]
-impl MultipartUpload for AccountedUpload {
-    fn put_part(&mut self, part: PutPayload) -> UploadPart {
-        let (volume, key, len) = (self.volume.clone(), self.key.clone(), part.content_length());
-        // This gives the part its place in the file. Nothing is written until the future is polled.
-        let writing = self.upload.put_part(part);
-        Box::pin(async move {
-            let _space = reserve(volume, &key, Purpose::Job, len).await?;
-            writing.await
-        })
-    }
-
-    async fn complete(&mut self) -> Result<PutResult> {
-        self.upload.complete().await
-    }
-
-    async fn abort(&mut self) -> Result<()> {
-        self.upload.abort().await
     }
 }

@@ -26,7 +26,7 @@ use super::results::destination;
 use crate::{
     options::ClientArgs,
     output::{ExitState, Output, explain},
-    signals::was_terminated,
+    signals::{has_lost_parent, was_terminated},
 };
 
 /// How long a client that has lost its cluster reads DEST to say what is committed.
@@ -123,9 +123,19 @@ async fn follow(
         }
     }
     drop(progress);
+    if has_lost_parent() && !was_terminated() {
+        // The parent may have been the first to get the SIGTERM that ends a whole allocation.
+        sleep(SIGNAL_SKEW).await;
+    }
     if was_terminated() && (nodes == Nodes::Private || is_cluster_stopping(client).await) {
         bail!(
             "job {job} was stopped by SIGTERM, and so were its nodes\n  Run the same command again, which goes on from what they have saved."
+        );
+    }
+    // The nodes of the next allocation may have taken the job over already.
+    if was_terminated() && std::env::var_os("SLURM_JOB_ID").is_some() {
+        bail!(
+            "this Slurm job is ending, and job {job} goes on without it\n  `gridshift wait` follows it, and `gridshift cancel` ends it."
         );
     }
     output.note("cancelling; Ctrl-C again quits without waiting for that");

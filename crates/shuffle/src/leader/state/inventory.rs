@@ -136,12 +136,12 @@ impl Leader {
         self.missing.clear();
         for member in self.members.all() {
             let Some((round, inventory)) = &member.inventory else { continue };
-            for MissingBatches { shards, batches } in &inventory.missing {
+            for group @ MissingBatches { shards, batches, .. } in &inventory.missing {
                 let is_held = |&shard: &u32| self.ownerships.is_held_by(shard, member.peer.id);
                 let shards: Vec<_> = shards.iter().copied().filter(is_held).collect();
                 if !shards.is_empty() {
                     lacking_by_round.entry(*round).or_default().union_with(batches);
-                    add_group(&mut self.missing, shards, batches);
+                    add_group(&mut self.missing, shards, group);
                 }
             }
         }
@@ -182,12 +182,13 @@ impl Leader {
     }
 }
 
-/// Adds `shards` that lack `batches` to `groups`: to a recent group that lacks the same, or else as
-/// a new one.
-fn add_group(groups: &mut Vec<MissingBatches>, shards: Vec<u32>, batches: &BatchSet) {
+/// Adds `shards` that lack what those of `like` do to `groups`: to a recent group that lacks the same, or
+/// else as a new one.
+fn add_group(groups: &mut Vec<MissingBatches>, shards: Vec<u32>, like: &MissingBatches) {
+    let MissingBatches { batches, first_rounds, .. } = like;
     let mut recent = groups.iter_mut().rev().take(MAX_COMPARED_GROUPS);
-    match recent.find(|group| group.batches == *batches) {
+    match recent.find(|group| group.batches == *batches && group.first_rounds == *first_rounds) {
         Some(group) => group.shards.extend(shards),
-        None => groups.push(MissingBatches { shards, batches: batches.clone() }),
+        None => groups.push(MissingBatches { shards, ..like.clone() }),
     }
 }

@@ -102,8 +102,12 @@ impl Leader {
         }
         let is_for_all =
             complete.is_empty() && self.routed_shards == self.ownerships.shard_sizes.len();
+        let groups = self.missing.iter().filter(|group| group.batches.contains(batch));
+        let first_rounds: Option<BTreeSet<u32>> =
+            groups.map(|group| group.first_rounds.get(&batch).copied()).collect();
         ReadRequest {
             batch,
+            first_round: first_rounds.and_then(|mut rounds| rounds.pop_first()).unwrap_or(0),
             complete,
             repair: self.is_repairing && !is_for_all,
             is_suspect: self.suspects.contains(reader, batch),

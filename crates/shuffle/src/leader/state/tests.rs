@@ -129,6 +129,7 @@ impl ModelGang {
                 (!batches.is_empty()).then(|| MissingBatches {
                     shards: ownership.shards.clone(),
                     batches: batches.clone(),
+                    first_rounds: BTreeMap::new(),
                 })
             });
             let (missing, holds) = (missing.collect(), owned.ownerships);

@@ -251,6 +251,13 @@ impl BlockLog {
         }
     }
 
+    /// Sends the blocks of `batch` without waiting for more, and returns once none is left.
+    pub async fn deliver(&self, batch: u32) {
+        self.index.lock().flushed = Some(Instant::now());
+        self.has_work.notify_one();
+        self.until(|log| !log.index.lock().undelivered.contains_key(&batch)).await;
+    }
+
     pub fn rounds(&self) -> u32 {
         self.index.lock().rounds
     }

@@ -33,6 +33,14 @@ fn restarted(workload: Workload) -> Scenario {
     reading_for(READ_TIME, workload, &[at_share(0.5, FaultTarget::All, FaultKind::Terminate)])
 }
 
+/// Faults are injected only until the last user has begun, and the run's deadline counts from then.
+fn lasting(seconds: u64, mut scenario: Scenario) -> Scenario {
+    scenario.workloads.push(Workload { hours: 24, ..p90() });
+    let start = Duration::from_secs(seconds);
+    scenario.users.push(UserScript { start, workload: 1, interruption: None });
+    scenario
+}
+
 fn has_restored(report: &RunReport) -> bool {
     report.has(&pattern!(Engine(ShardRestored { elements: 1.., .. })))
 }
@@ -64,6 +72,74 @@ fn nodes_with_empty_disks_go_on_after_all_were_stopped() {
     }
 }
 
+/// Each batch of `workload` lasts much of the 200 s of reading, and keeps its sums in its reader.
+fn in_long_batches(workload: Workload, faults: &[Fault]) -> Scenario {
+    let mut scenario = reading_for(5 * READ_TIME, workload, faults);
+    (scenario.tuning, scenario.capacity.threads) = (gridshift_tuning::Tuning::default(), 16);
+    scenario.capacity.memory_bytes = 512 * MIB;
+    scenario.tuning.max_batch_inputs = 2;
+    scenario
+}
+
+fn with_partial_results() -> [Workload; 3] {
+    let and = |name, first| Workload { more_reductions: vec![Reduction::of(name)], ..first };
+    [mean(), and("max", mean()), and("mean", p90())]
+}
+
+#[test]
+fn sums_that_readers_hold_are_kept_when_all_nodes_are_stopped() {
+    let stops = [1.2, 3.5].map(|share| at_share(share, FaultTarget::All, FaultKind::Terminate));
+    for workload in with_partial_results() {
+        check(&in_long_batches(workload, &stops), has_resumed(1.2));
+    }
+}
+
+/// The lost owner's shards lack the start of a batch, and the others only its end.
+#[test]
+fn a_crash_beside_a_node_that_leaves_with_its_sums_costs_only_time() {
+    let leave = at_share(1.0, FaultTarget::Third, FaultKind::Terminate);
+    for (workload, share) in with_partial_results().into_iter().zip([1.13, 1.2, 2.0]) {
+        let faults = [leave, at_share(share, FaultTarget::Member, FaultKind::Kill)];
+        check(&in_long_batches(workload, &faults), never_fails);
+    }
+}
+
+#[test]
+fn nodes_that_replace_others_save_when_those_would_have() {
+    let kill = |minutes, target| Fault {
+        duration: Duration::from_secs(1),
+        ..Fault::after_reading_for(Duration::from_mins(minutes), target, FaultKind::Kill)
+    };
+    let replaced = [kill(2, FaultTarget::Coordinator), kill(3, FaultTarget::Coordinator)];
+    let faults = [&replaced[..], &[kill(11, FaultTarget::All)]].concat();
+    let scenario = Scenario { nodes: 2, ..reading_for(Duration::from_secs(700), p90(), &faults) };
+    check(&lasting(1000, scenario), |report| never_fails(report) && has_restored(report));
+}
+
+/// No node lives for over 30 s, and reading takes 150 s.
+#[test]
+fn a_job_ends_although_its_two_nodes_keep_being_killed_in_turn() {
+    let kill = |number: u32| Fault {
+        duration: Duration::from_secs(1),
+        ..Fault::after_reading_for(
+            number * Duration::from_secs(15),
+            FaultTarget::Coordinator,
+            FaultKind::Kill,
+        )
+    };
+    let faults: Vec<_> = (1..=40).map(kill).collect();
+    let churn = Scenario { nodes: 2, ..reading_for(Duration::from_secs(150), p90(), &faults) };
+    let scenario = lasting(600, churn);
+    (0..3).into_par_iter().for_each(|seed| {
+        let report = run(&Scenario { seed, ..scenario.clone() });
+        let has_ended = report
+            .times_s(&pattern!(UserTold(Committed)))
+            .first()
+            .is_some_and(|&at_s| at_s < 600.0);
+        assert_run(seed, &scenario, &report, has_ended && never_fails(&report));
+    });
+}
+
 /// Each allocation reads far less than the first, and every second one far less than the one before.
 #[test]
 fn allocations_of_uneven_length_fail_no_job_that_keeps_its_progress() {
@@ -75,14 +151,7 @@ fn allocations_of_uneven_length_fail_no_job_that_keeps_its_progress() {
     let mut scenario = Scenario { nodes: 2, ..reading_for(Duration::from_secs(500), p90(), &[]) };
     let lengths_s = [200].into_iter().chain([1, 12].repeat(7));
     scenario.sequential_faults = lengths_s.map(stop_after).collect();
-    // Faults are injected only until the last user has begun.
-    scenario.workloads.push(Workload { hours: 24, ..p90() });
-    scenario.users.push(UserScript {
-        start: Duration::from_secs(700),
-        workload: 1,
-        interruption: None,
-    });
-    check(&scenario, |report| never_fails(report) && has_restored(report));
+    check(&lasting(700, scenario), |report| never_fails(report) && has_restored(report));
 }
 
 #[test]

@@ -8,7 +8,6 @@
 
 #[cfg(test)]
 mod tests;
-mod upload;
 
 use std::{fmt, io, io::ErrorKind, sync::Arc};
 
@@ -23,10 +22,9 @@ use object_store::{
     PutResult, RenameOptions, Result, path::Path as Key,
 };
 
-use self::upload::ConfinedUpload;
 use super::{
     ClaimedFolder, Links, OpenRoot, PathHandle, SyncBeforeRead, describe, get_result, store_error,
-    walk::DirectoryWalk,
+    upload::FolderUpload, walk::DirectoryWalk,
 };
 use crate::fs::local::CONCURRENT_DELETES;
 
@@ -80,7 +78,12 @@ fn in_new_folders<T>(
         Some(root) => root.prepare(key),
         None => PathHandle::prepare(root, key),
     };
-    let mut attempts = (0..WRITE_ATTEMPTS).map(|_| write(prepare()?));
+    despite_sweeps(|| write(prepare()?))
+}
+
+/// Calls `write`, which makes its own folders, until no sweep has removed one of them meanwhile.
+pub(super) fn despite_sweeps<T>(write: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    let mut attempts = (0..WRITE_ATTEMPTS).map(|_| write());
     let swept = |error: &io::Error| error.kind() == ErrorKind::NotFound;
     let settled = attempts.find(|outcome| !outcome.as_ref().is_err_and(swept));
     settled.unwrap_or_else(|| Err(io::Error::other("its folder keeps being removed")))
@@ -167,7 +170,7 @@ impl ObjectStore for ConfinedFolder {
         let file = self.at(key, move |root, key| {
             in_new_folders(root, key, &options.extensions, PathHandle::begin_file)
         });
-        Ok(Box::new(ConfinedUpload::new(key.clone(), file.await?)))
+        Ok(Box::new(FolderUpload::new(key.clone(), file.await?)))
     }
 
     fn delete_stream(

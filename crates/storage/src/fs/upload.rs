@@ -1,4 +1,4 @@
-//! A multipart upload to a [`ConfinedFolder`](super::ConfinedFolder).
+//! A multipart upload to a folder.
 
 use std::{io, sync::Arc};
 
@@ -11,13 +11,13 @@ use crate::fs::{handle::UnfinishedFile, store_error};
 
 /// Each part is written at its own offset of one temporary file, so parts may end in any order.
 #[derive(Debug)]
-pub(super) struct ConfinedUpload {
+pub(super) struct FolderUpload {
     key: Key,
     file: Arc<UnfinishedFile>,
     next_offset: u64,
 }
 
-impl ConfinedUpload {
+impl FolderUpload {
     pub fn new(key: Key, file: UnfinishedFile) -> Self {
         Self { key, file: file.into(), next_offset: 0 }
     }
@@ -36,11 +36,11 @@ impl ConfinedUpload {
 }
 
 #[async_trait]
-impl MultipartUpload for ConfinedUpload {
+impl MultipartUpload for FolderUpload {
     fn put_part(&mut self, part: PutPayload) -> UploadPart {
         let offset = self.next_offset;
         self.next_offset += part.content_length() as u64;
-        self.run(move |file| file.write_at(offset, &part))
+        self.run(move |file| file.write_part(offset, &part))
     }
 
     async fn complete(&mut self) -> Result<PutResult> {
