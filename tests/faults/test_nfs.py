@@ -71,3 +71,13 @@ def test_a_rerun_takes_no_version_of_an_input_from_the_cache_of_attributes(new_c
     assert rerun["input_chunks"] == 0
     for step in range(4):
         assert f'"{chunk_path(source, step)}", AT_STATX_FORCE_SYNC' in calls.read_text()
+
+
+@pytest.mark.xfail(reason="an export trusts flock alone", raises=AssertionError)
+def test_no_netcdf_is_written_under_the_local_lock_of_another_machine(share):
+    (lock := share / ".out.nc.gridshift-lock").write_text("elsewhere\n")
+    request = ("run", SOURCE, share / "out.nc", *MEAN)
+    wrapper = mounted(share, "rw,lookupcache=pos,local_lock=all")
+    assert "elsewhere" in str(gridshift(*request, wrapper=wrapper, status=None).get("error"))
+    lock.unlink()
+    gridshift(*request, wrapper=wrapper)
