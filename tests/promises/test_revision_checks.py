@@ -46,7 +46,7 @@ HISTORIES = {
     checks.a_change_gives_a_fresh_runs_values: ("update", [look(NEW, "done")], [look(OLD, "done")]),
     checks.the_same_call_finishes: ("append", [attempt("killed"), REPEAT], [REPEAT]),
     checks.a_new_result_is_absent_or_final: ("create", [look(result("3", "nan"))], [look(TORN)]),
-    checks.each_value_is_old_or_new: ("update", [look(MIXED)], [look(TORN)]),
+    checks.each_value_is_old_or_new: ("update", [look(OLD), look(NEW)], [look(MIXED)]),
     checks.an_append_is_whole_or_absent: ("append", [look(OLD), look(NEW)], [look(MIXED)]),
     checks.an_overwrite_leaves_a_whole_result_or_none: (
         "overwrite",
