@@ -11,3 +11,5 @@ Only a tombstone or a policy that was read ends a job, so a missing file or a sh
 Replacing a token now ends its jobs, which the same commands resume. A job that others have joined ends for all.
 
 **Test.** `test_an_open_job_ends_with_the_access_that_it_needs`.
+
+Independent testing of this fix (y07) found two cases that stay open. A job goes on when the token of a user who has only joined it is revoked, even if nobody else wants it. So does one that reads another's private result in a common folder, when the grant to read that is withdrawn.

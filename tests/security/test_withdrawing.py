@@ -147,6 +147,21 @@ def test_an_open_job_ends_with_the_access_that_it_needs(shared, lost, is_restart
     assert (shared.ada / "out/t2m/c").exists() == (lost == "other")
 
 
+@pytest.mark.xfail(reason="only the first submission's token is recorded", raises=AssertionError)
+def test_a_job_ends_with_the_token_of_its_last_subscriber(shared):
+    gridshift("allow", shared.folder, "--user=bo", f"--write={shared.ada}")
+    endless = synthetic("1700..2200", "300x600")
+    job = shared.run("ada", endless, shared.ada / "out", *MEAN, "--detach")["job"]
+    shared.run("bo", endless, shared.ada / "out", *MEAN, "--detach")
+    witness = shared.run("bo", endless, shared.bo / "out", *MEAN, "--detach")["job"]
+    shared.command("ada", "cancel", shared.folder, job, f"--submission={job}")
+
+    gridshift("token", "revoke", shared.folder, "bo")
+
+    shared.cluster.wait(witness, status=1)
+    assert any((shared.folder / records / job).exists() for records in ("closing", "ended"))
+
+
 def test_all_tokens_are_revoked_though_each_deletion_finds_its_file_gone(s3):
     """GCS and Azure answer so if a deletion is repeated after a lost answer."""
     cluster = f"{s3.bucket()}/cluster"
