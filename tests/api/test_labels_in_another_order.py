@@ -196,7 +196,6 @@ def test_map_blocks_keeps_a_coordinate_that_its_function_adds(both):
         both.compute(t.map_blocks(zoned, template=zoned(eager, 10)))
 
 
-@pytest.mark.xfail(reason="they share one digest", raises=RequestRefused)
 def test_one_cell_of_variables_with_other_dimensions_is_concatenated(new_both):
     a = xr.DataArray(np.arange(24.0).reshape(2, 3, 4), {"y": [1, 2], "z": [1, 2, 3], "x": range(4)})
     both = new_both(ds=xr.Dataset({"a": a, "b": a.T, "c": a[0].drop_vars("y")}))

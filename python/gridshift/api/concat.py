@@ -23,6 +23,7 @@ from gridshift.api.reindex import (
     with_gaps,
     with_more_attributes,
 )
+from gridshift.api.request import Request
 from gridshift.api.schema import with_room_for_nan
 from gridshift.api.undecoded import coding_in
 from gridshift.api.user_functions import plain_attributes
@@ -154,9 +155,14 @@ def _pinned(part: Any, labels: xr.Dataset) -> Any:
         return part
     pinned = part._pinned(labels.dims, labels.coords)
     described = pinned._describe()
+    digests = described.label_digests
+    if len(digests) > 1 and any(_SELECTED in own for own in digests.values()):
+        # Variables that are planned together share one digest, though their dimensions may differ.
+        apart = Request({f"{name}/{name}": own for name, own in pinned._variables.items()})
+        digests = dict(zip(pinned._variables, apart._planned()[1].values(), strict=True))
 
     def with_selected(name: str, variable: Variable) -> Variable:
-        digest = described.label_digests[name].get(_SELECTED)
+        digest = digests[name].get(_SELECTED)
         return variable.select(_SELECTED, {"digest": digest}) if digest else variable
 
     pinned = pinned._changed(with_selected)

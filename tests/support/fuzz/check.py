@@ -229,7 +229,7 @@ def check(program, paths, route, options, home, again=None):
         line = str(error).splitlines()[0]
         is_internal = getattr(getattr(error, "failure", None), "kind", "") == "internal"
         if isinstance(error, gridshift.RequestRefused) and not is_internal and "panic" not in line:
-            return ("refused" if is_listed(line) else "unlisted refusal"), line
+            return ("refused" if is_listed(line, program) else "unlisted refusal"), line
         # A tie of float32 sums that a stored threshold does not decide.
         may_tie = any(own.single and re.search(r"(computed|stored)\(", own.code) for own in program)
         if may_tie and 'astype("float32")' in str(error):

@@ -2,6 +2,8 @@
 
 import re
 
+import numpy as np
+
 LISTED = {
     r"would give it labels that are no dates": "To add dates, use `reindex`",
     r"holds (dates or durations|computed dates)": "Arithmetic with dates",
@@ -21,6 +23,11 @@ LISTED = {
     r"chunk\(.*has times that go backwards": "by period of times that go backwards",
     r"this selects nothing": "a selection of no element",
     r"has no steps between .* ends and": "A computation across missing files is refused",
+    r"chunk\(.*is not a time axis": "beside a `groupby` along another dimension",
+    r"cannot have a coordinate .* of the shape": "the name of a dimension along which it",
+    r"a dimension of one part, and another coordinate": "the name of a dimension along which it",
+    r"cannot compute with the labels along .*StringDType": "along labels of text",
+    r"must have either an index or no index": "the name of a dimension along which it",
     r"has no distinct labels along": "by a dimension without labels",
     r"cannot group by the values of": "whose key holds NaN",
     r"`(subtract|negative)` is not defined for booleans": "subtracting or negating booleans",
@@ -29,5 +36,21 @@ LISTED = {
 }
 
 
-def is_listed(refusal):
+def is_listed(refusal, program):
+    """Whether the manual lists `refusal`. One that states a fact about the data must be true."""
+    if "this selects nothing" in refusal and not has_an_empty_part(program):
+        return False
+    if "has no steps between" in refusal and not has_uneven_times(program):
+        return False
     return any(re.search(pattern, refusal) for pattern in LISTED)
+
+
+def has_an_empty_part(program):
+    scope, text = {own.name: own.x for own in program}, " ".join(own.code for own in program)
+    parts = re.findall(r"\bv\d+\.isel\(\w+=slice\([^()]*\)\)", text)
+    return any(0 in eval(part, scope).sizes.values() for part in parts)
+
+
+def has_uneven_times(program):
+    read = (own.x for own in program if re.match(r"[AB][.\[]", own.code) and "time" in own.x.dims)
+    return any(len({*np.diff(x.time.values)}) > 1 for x in read)
