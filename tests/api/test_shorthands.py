@@ -94,8 +94,12 @@ def test_computed_extremes_have_their_inputs_type(libraries, cluster):
 
 def test_long_series_have_few_tiles():
     t2m = gridshift.source("synth://?years=1980..2024&grid=721x1440").t2m
-    assert t2m.isel(lat=5, lon=5).plan().result_files <= 46  # One commit for each year.
+    series = t2m.isel(lat=5, lon=5).plan()
+    assert series.tiles == 1
+    assert series.result_files == series.sub_shuffles <= 46  # One commit for each year.
     five_days = t2m.resample(time="D").sum().rolling(time=5).sum()
     periods, days = five_days.resample(time="YS").max().plan(), five_days.plan()
     assert len(periods.stages) == len(days.stages)
-    assert periods.stages[-1]["shuffle"]["tile"] >= days.stages[-1]["shuffle"]["tile"]
+    assert periods.tiles <= days.tiles
+    shapes = (plan.stages[-1]["shuffle"]["tile"] for plan in (periods, days))
+    assert np.greater_equal(*shapes).all()

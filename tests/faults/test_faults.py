@@ -162,7 +162,10 @@ def test_coordinator_killed_while_reading(new_cluster, new_trial):
 
 
 @pytest.mark.long
-def test_lost_coordinators_count_only_against_the_job_that_ran(new_cluster, archive, tmp_path):
+@pytest.mark.parametrize("gains_first", [True, False], ids=["gain first", "loss first"])
+def test_lost_coordinators_count_only_against_the_job_that_ran(
+    new_cluster, archive, tmp_path, gains_first
+):
     options = ("--threads=1", "--first-come-first-served")
     cluster, endless = new_cluster(1, *options), "synth://?years=1980..2024&grid=3000x3000"
     running = cluster.submit(endless, tmp_path / "running", "--by=year", "--reduce=max")
@@ -184,12 +187,15 @@ def test_lost_coordinators_count_only_against_the_job_that_ran(new_cluster, arch
         cluster.nodes[-1].wait()
         cluster.add(1, *options)
 
-    assert reads_on(1)
-    replace_node()  # Only after a setback does a job save each small gain.
+    if not gains_first:
+        assert reads_on(1)
+        replace_node()  # Only after a setback does a job save each small gain.
     first_gain = time.monotonic()
     assert reads_on(4e9)  # Further than any later node comes, so that none makes net progress.
     last_gain = time.monotonic()
-    unsaved_s = (last_gain - first_gain) / 5  # Each interval between saves is a quarter longer.
+    # A first try counts in full, for at most 15 s. Later, each interval between saves is a quarter
+    # longer than the last, so a fifth of the gain may be unsaved.
+    least_s = 110 - 15 if gains_first else 105 - (last_gain - first_gain) / 5
     while reads_on(1):
         assert time.monotonic() - last_gain < 400, "the job never fails"
         if cluster.status(queued)["state"] != "queued":
@@ -197,7 +203,7 @@ def test_lost_coordinators_count_only_against_the_job_that_ran(new_cluster, arch
         replace_node()
 
     failed = cluster.wait(running, status=1)
-    assert time.monotonic() - last_gain > 105 - unsaved_s, "the job failed before its deadline"
+    assert time.monotonic() - last_gain > least_s, "the job failed before its deadline"
     assert "makes no net progress" in failed["error"]
     assert failed["bytes_planned"] == planned_bytes
     assert cluster.wait(queued)["state"] == "committed"

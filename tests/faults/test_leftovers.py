@@ -288,7 +288,9 @@ def test_a_job_that_may_not_list_uploads_needs_conditional_completions(s3, sourc
 
     run = ("run", source, url := f"{s3.bucket()}/out.zarr", *REQUEST)
     with Proxy(("127.0.0.1", 0), (s3.host, s3.port), inspect) as proxy:
-        env = s3.env_through(proxy.server_address[1]) | {"GRIDSHIFT_NO_REPEATED_REQUESTS": "1"}
+        env = s3.env_through(proxy.server_address[1])
+        if not has_conditions:
+            env |= {"GRIDSHIFT_NO_REPEATED_REQUESTS": "1"}
         outcome = gridshift(*run, env=env, status=0 if has_conditions else 2)
     if not has_conditions:
         assert "s3:ListBucketMultipartUploads" in outcome["error"]

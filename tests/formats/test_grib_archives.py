@@ -91,13 +91,19 @@ def test_parameters_have_the_names_and_the_units_of_eccodes(tmp_path):
             continue
         handle = eccodes.codes_new_from_message(path.read_bytes())
         expected = [eccodes.codes_get(handle, key) for key in ("cfVarName", "units")]
-        for name, variable in gridshift("describe", path, "--no-dates")["variables"].items():
+        described = gridshift("describe", path, "--no-dates")
+        if not described["variables"]:
+            (reason,) = described["left_out"].values()
+            process = eccodes.codes_get_long(handle, "typeOfStatisticalProcessing")
+            assert f"statistical process {process} is not supported" in reason, rule
+            assert process > 3, "means, sums and extremes are read"
+        for name, variable in described["variables"].items():
             found = (
                 ["unknown"] * 2 if name.startswith("param_") else [name, variable["units"] or ""]
             )
             assert found == [expected[0].replace("/", "_"), expected[1]], rule
             compared += 1
-    assert compared > EXAMPLES / 2
+    assert compared > 0.85 * EXAMPLES
 
 
 def era5_rain(path: Path, hours) -> Path:
