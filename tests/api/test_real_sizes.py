@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 import xarray as xr
 
+import gridshift
 from support.data.both import Both
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -33,3 +34,13 @@ def test_repeats_of_a_global_field_are_xarrays(both, code):
     theirs = eval(code, both.eager)
     xr.testing.assert_allclose(both.ours(code), theirs)
     xr.testing.assert_allclose(eval(code, both.lazy).compute(threads=2), theirs)
+
+
+def test_decades_of_months_with_bounds_are_stored_in_groups(tmp_path):
+    edges = xr.date_range("1980", periods=481, freq="700h").values
+    data = xr.Dataset({"t": ("time", np.arange(480.0))}, {"time": edges[:-1]})
+    data["time_bnds"] = ("time", "bnds"), np.stack([edges[:-1], edges[1:]], 1)
+    data.time.attrs["bounds"] = "time_bnds"
+    data.to_zarr(tmp_path / "in", encoding={"time": {"units": "hours since 1980-01-01"}})
+    stored = gridshift.source(tmp_path / "in").chunk(time="month").to_zarr(tmp_path / "out")
+    np.testing.assert_array_equal(stored.time_bnds, data.time_bnds)
