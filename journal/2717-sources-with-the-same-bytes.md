@@ -14,3 +14,5 @@ Each row of the list of known bugs below was looked at again. In each, two input
 | X30 | A classic file whose header has shrunk | One whose writer was killed (journal 2424). It is refused, and `--extra-bytes padding` settles it. |
 
 Where the sound input is the common one, it is read. Where it is rare, it is refused. The tests that T5 names assert these choices, and so are no expected failures.
+
+One case of W17 stays open. A lost scalar whose bounds exclude 0 has other bytes than a sound store, but those bounds are not looked at (`test_its_bounds_tell_a_lost_scalar_from_an_omitted_zero`).

@@ -264,3 +264,11 @@ def test_a_result_is_not_resumed_under_a_projection_that_has_changed(tmp_path, c
     cluster.run(*request, status=2)
     cluster.run(*request, "--update")
     assert xr.open_zarr(tmp_path / "out")["crs"].attrs["standard_parallel"] == 20
+
+
+@pytest.mark.xfail(reason="the bounds of a scalar are not looked at", raises=AssertionError)
+def test_its_bounds_tell_a_lost_scalar_from_an_omitted_zero(tmp_path, cluster):
+    data = weather(3).assign_coords(depth=((), 7, {"bounds": "depth_bnds"}))
+    data.assign(depth_bnds=("side", [5, 9])).to_zarr(tmp_path / "in")
+    (tmp_path / "in/depth/c").unlink()
+    assert cluster.run(tmp_path / "in", tmp_path / "out", status=None)["state"] != "committed"
