@@ -204,3 +204,10 @@ def test_a_missing_file_of_a_forecast_is_noticed(tmp_path):
     with pytest.raises(gridshift.RequestRefused, match='time_gaps="allow"'):
         forecast.sum("step").compute()
     assert (forecast.isel(step=slice(7)).sum("step").compute() == 7).all()
+
+
+@pytest.mark.xfail(reason="both operands span the same steps", raises=pytest.fail.Exception)
+def test_a_difference_by_roll_crosses_no_missing_file(tmp_path):
+    t2m = gridshift.source(quarters(tmp_path, lambda name: name != "2002-07"))["t2m"]
+    with pytest.raises(gridshift.RequestRefused, match='time_gaps="allow"'):
+        (t2m - t2m.roll(time=1)).compute()
