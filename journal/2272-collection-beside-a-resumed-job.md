@@ -9,3 +9,5 @@
 **Fix.** A job gives new names to the chunks that it takes over, by a hard link or a copy in the bucket. Manifests are final, so a record in `__gridshift/renamed` says which job has done so, and every reading of a manifest follows it. That costs one request for each manifest that is read. The old names stay until the next collection, since a snapshot off `main` may use them, so in a bucket those chunks take twice their space until then. Touching the chunks was tried first, and missed a collection that had listed them already.
 
 **Test.** `test_a_collection_that_has_listed_its_garbage_spares_a_resumed_job`.
+
+**Open.** The manifests of coordinates keep their names, so such a collection can still delete them (independent testing of this fix, y04). `test_a_collection_that_has_listed_manifests_spares_a_resumed_job` is expected to fail.

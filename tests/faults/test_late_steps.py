@@ -321,6 +321,10 @@ def test_the_marker_of_a_killed_deletion_spares_later_results(s3, source, pool):
             refused = gridshift("run", source, url, *OLD, env=s3.env, status=1)
         assert stalled.result() == {412}
     assert "earlier bytes of t2m/c/0/0/0" in refused["error"]
+    for guard in files(s3.path(url) / "__gridshift/guard"):
+        os.utime(guard, (1, 1))
+    gridshift("run", source, url, *OLD, env=s3.env)
+    assert_holds(s3.path(url), OLD)
 
 
 @pytest.mark.parametrize("sender", ["a gateway", "the node"])

@@ -1,5 +1,6 @@
 """A command that has ended, or has lost a race, takes nothing from the result that stands."""
 
+import os
 import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -9,7 +10,7 @@ import pytest
 import gridshift as gs
 from support import files, gridshift, wait_until
 from support.data.archives import weather, write
-from support.faults import Gate, Recorder
+from support.faults import Gate, Recorder, completion_of
 
 MIN, MAX = (("--by=year", f"--reduce={name}") for name in ("min", "max"))
 YEARS = weather().t2m.resample(time="YS")
@@ -83,3 +84,38 @@ def test_an_update_that_met_a_full_store_is_installed_once_there_is_room(source,
     assert "No space left" in failed["error"]
     wait_until(lambda: gridshift("verify", dest, status=None)["complete"], "the last step", 90)
     assert gs.open(dest).t2m.equals(YEARS.max())
+
+
+def test_a_killed_overwrite_is_finished_after_its_uploads_have_expired(s3, source):
+    gridshift("run", source, url := f"{s3.bucket()}/out.zarr", *MIN, env=s3.env)
+    overwrite, bucket = ("run", source, url, *MIN, "--overwrite"), url.split("/")[2]
+    with Gate(s3, completion_of(r"/out\.zarr/t2m/c/")) as gate:
+        gate.kill_sender(*overwrite)
+    for upload in s3.client().list_multipart_uploads(Bucket=bucket)["Uploads"]:
+        s3.client().abort_multipart_upload(
+            Bucket=bucket, Key=upload["Key"], UploadId=upload["UploadId"]
+        )
+    (record,) = s3.path(url).glob("__gridshift/*/markers/*")
+    os.utime(record, (1, 1))
+    gridshift(*overwrite, env=s3.env)
+    assert gs.open(s3.path(url)).t2m.equals(YEARS.min())
+
+
+def test_an_overwrite_mends_a_repository_that_has_lost_its_manifests(source):
+    gridshift("run", source, dest := source.with_name("out.icechunk"), *MIN)
+    for manifest in files(dest / "manifests"):
+        manifest.unlink()
+    gridshift("run", source, dest, *MIN, "--overwrite")
+    assert gs.open(dest).t2m.equals(YEARS.min())
+
+
+@pytest.mark.xfail(reason="a coordinate's manifest keeps its name", raises=AssertionError)
+def test_a_collection_that_has_listed_manifests_spares_a_resumed_job(s3, source):
+    run = ("run", source, url := f"{s3.bucket()}/out.icechunk", *MIN)
+    with Gate(s3, rb"PUT \S*/repo .*if-match") as gate:
+        gate.kill_sender(*run)
+    garbage = files(s3.path(url) / "manifests")
+    gridshift(*run, env=s3.env)
+    for manifest in garbage:
+        manifest.unlink()
+    gridshift("verify", url, env=s3.env)

@@ -122,7 +122,12 @@ impl Repository<'_> {
         {
             self.files.write(&digest_key(&id), self.digest_of(bytes)).await?;
         }
-        if let Some(info) = known.get(&id) {
+        let key = format!("manifests/{id}");
+        // A coordinate's manifest has the same name in every run, so no other write would mend its loss.
+        let has_files = chunks.values().any(|chunk| chunk.file(false).is_some());
+        if let Some(info) = known.get(&id)
+            && (has_files || self.files.read(&key, self.max_file_bytes()).await?.is_some())
+        {
             return Ok((reference, info.clone()));
         }
         // Icechunk's garbage collection removes old chunks that no snapshot names yet.
@@ -137,7 +142,6 @@ impl Repository<'_> {
             coord,
             payload,
         });
-        let key = format!("manifests/{id}");
         let manifest =
             self.interpret(&key, || Manifest::from_sorted_vec(&id, chunks.collect(), None))?;
         let manifest = manifest.expect("no manifest is written for no chunks");

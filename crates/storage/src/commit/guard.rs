@@ -20,6 +20,7 @@ use super::{
     client::{CONCURRENT_COMMIT_REQUESTS, DELETE_BATCH, each},
     ownership::{Expected, Found, Target},
     records::layout,
+    stalled_markers::GUARD_PREFIX,
 };
 use crate::{Error, Result};
 
@@ -85,7 +86,15 @@ impl Destination {
         }
         for guard in self.guards().await? {
             if let Some((key, _)) = self.client.replacements(&guard, files).await?.pop() {
-                return Err(self.revived(&guard, &key));
+                if !guard.filename().is_some_and(|name| name.starts_with(GUARD_PREFIX)) {
+                    return Err(self.revived(&guard, &key));
+                }
+                if self.client.is_recent(&guard).await? {
+                    return Err(self.occupied(format!(
+                        "cannot get the earlier bytes of {key} back yet: its server may still carry out \
+                         their deletion\n  Run the same command again in 15 minutes."
+                    )));
+                }
             }
         }
         Ok(())

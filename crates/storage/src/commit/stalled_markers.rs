@@ -20,6 +20,10 @@ use crate::{Result, Upload};
 /// The largest record that is read. It has room for a batch of deletes with the longest keys.
 const MAX_RECORD_BYTES: u64 = 2 << 20;
 
+/// How the name of a marker's guard begins. An aborted marker looks like a stalled one, so such a guard refuses
+/// a file only while it is recent.
+pub(super) const GUARD_PREFIX: &str = "markers-";
+
 /// The upload of a marker, and the file that it is to replace.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct SentMarker {
@@ -92,11 +96,12 @@ impl Destination {
             Ok(Some((key, upload)))
         });
         let (keys, uploads): (BTreeSet<_>, Vec<_>) = guards.await?.into_iter().flatten().unzip();
-        // Whoever has removed the record has settled its markers, and may have aborted them since.
-        if uploads.is_empty() || self.client.len(record).await?.is_none() {
+        // Whoever has removed the record has settled its markers, and may have aborted them since. The
+        // uploads of an old record may have been aborted by a lifecycle rule.
+        if uploads.is_empty() || !self.client.is_recent(record).await? {
             return Ok(BTreeSet::new());
         }
-        let guard = layout::guards().join(format!("{:016x}", rand::random::<u64>()));
+        let guard = layout::guards().join(format!("{GUARD_PREFIX}{:016x}", rand::random::<u64>()));
         self.client.write(&guard, envelope::encode(&uploads)).await.map(|()| keys)
     }
 
