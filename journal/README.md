@@ -1162,3 +1162,123 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [2506](2506-grid-options-hid-warnings.md) `--regrid` and `--regions` hid warnings
 - [2507](2507-uneven-grids-got-stripes.md) The search for holes gave whole grids stripes of NaN
 - [2508](2508-reindex-kept-bounds-of-another-grid.md) `reindex` to a finer grid kept the bounds of the coarse one
+
+## More bugs of updates and edits
+
+- [2600](2600-gaps-that-no-record-explains.md) The first update of a result of 0.7.0 turned values into NaN
+- [2601](2601-a-series-that-lost-steps.md) An update dropped the steps that a one-dimensional xarray operand had lost
+- [2602](2602-old-and-new-chunks-side-by-side.md) xarray read old and new chunks of a half-installed update
+- [2603](2603-coordinates-that-outgrew-their-chunk.md) A result that grew along another dimension could not be opened during its update
+- [2604](2604-converted-values-without-units.md) Degrees Celsius were appended to kelvins
+- [2605](2605-attributes-set-in-the-last-step.md) Attributes were lost in an update's last step, and after a killed append
+- [2606](2606-a-correction-through-xarray.md) Of two corrections through an xarray object, one was lost
+- [2607](2607-an-old-mark-swallowed-a-later-call.md) An interrupted edit swallowed the same request on later data
+- [2608](2608-an-outage-as-a-correction-reported.md) An outage at its end had a correction in place applied twice
+- [2609](2609-models-of-stores.md) Two models of what a store must hold
+- [2610](2610-a-zipped-old-result.md) A zip file hid that a source was a result of 0.6.0
+- [2611](2611-rows-about-results-without-a-fix.md) Known bugs about stored results that are none, or have no fix
+- [2612](2612-a-late-record-of-uploads.md) A repeated request forbade undoing a correction
+
+## More bugs of the Python package
+
+- [2650](2650-lone-rows-were-filled.md) `regrid` filled the gaps between evenly spaced lone rows
+- [2651](2651-weights-for-a-shifted-grid.md) Weights for a grid of the same shape elsewhere were applied
+- [2652](2652-regions-had-two-defaults.md) Python's `regions` did not weight by area
+- [2653](2653-reindex-dropped-all-bounds.md) One new label made `reindex` drop the bounds of all cells
+- [2654](2654-fingerprint-of-an-indicator.md) A function that used an indicator of xclim resumed only by chance
+- [2655](2655-files-and-packages-under-one-version.md) Changed files and packages passed under one `version=`
+- [2656](2656-hidden-settings-and-large-inputs.md) Settings in private places were missed, and large inputs were not compared
+- [2657](2657-reduce-used-other-cells.md) `reduce` depended on its tiles if the trial did not show that
+- [2658](2658-random-state-between-blocks.md) Each process drew the same random numbers
+- [2659](2659-resolution-of-dates-with-bounds.md) Dates with bounds lost the resolution that they were given
+- [2660](2660-other-quantiles-by-position.md) Variables with other quantiles were joined by position
+- [2661](2661-kelvins-combined-with-celsius.md) `combine_first` and `merge` joined K with degC
+- [2662](2662-nanoseconds-that-nobody-decodes.md) Dates were stored in nanoseconds that xarray cannot decode
+- [2663](2663-saved-plans-that-pinned-too-little.md) Saved plans of a bootstrap, `round` and `broadcast_like` were wrong on another archive
+- [2664](2664-coordinates-of-map-blocks.md) `map_blocks` left out the coordinates that its function adds
+- [2665](2665-small-differences-from-xarray.md) Small differences from xarray, and sound requests that were refused
+- [2666](2666-rows-that-were-closed.md) Known bugs of Python that needed no change
+- [2667](2667-eleven-thousand-wider-programs.md) Eleven thousand random programs with bounds
+
+## More bugs of sources and NetCDF results
+
+- [2700](2700-other-data-continued-a-series.md) Other data at the same path continued a series of NetCDF files
+- [2701](2701-a-rechunked-base-period.md) A base period that was corrected and rechunked continued a series
+- [2702](2702-a-file-replaced-on-nfs.md) On NFS, a file that was written just before the rename was replaced
+- [2703](2703-both-readings-of-a-valid-range.md) A flag passed for data under a valid range with two readings
+- [2704](2704-a-copy-unmasked-values.md) A NetCDF copy unmasked the values outside a valid range
+- [2705](2705-slow-writes-and-clocks.md) A slow write or a wrong clock left stale results in the cache
+- [2706](2706-exchanged-folders-on-nfs.md) On NFS, an exchanged source folder was read for another minute
+- [2707](2707-rounded-times-passed-for-gaps.md) Coarsely rounded times passed for missing files
+- [2708](2708-compat-override.md) `compat="override"` refused a static variable that differs
+- [2709](2709-a-series-in-another-calendar.md) The next yearly file was refused after `convert_calendar`
+- [2710](2710-cdo-and-scalar-heights.md) CDO could not read a climatology with a scalar height
+- [2711](2711-a-gap-under-other-labels.md) A missing file passed after time got other labels
+- [2712](2712-sound-steps-were-refused.md) Pentads, weekly summers and uneven hours were refused
+- [2713](2713-summers-of-era5-in-grib.md) Summers of ERA5 in GRIB were refused if they held precipitation
+- [2714](2714-the-fill-value-of-a-count.md) A NetCDF count ignored the requested fill value
+- [2715](2715-a-mask-dropped-the-grid-mapping.md) A mask or weights dropped the grid mapping
+- [2716](2716-companions-of-an-xarray-source.md) The bounds and the grid mapping of an xarray source
+- [2717](2717-sources-with-the-same-bytes.md) Rows about sources that no reader can fix
+
+## More bugs of access and of the operator's commands
+
+- [2750](2750-a-job-copied-a-private-result.md) A job copied another user's private result
+- [2751](2751-the-operators-overwrite-kept-readers.md) The operator's overwrite of a repository kept its readers
+- [2752](2752-checkpoints-kept-a-user-from-deleting.md) A user could not delete a result that had checkpoints
+- [2753](2753-revoking-stopped-no-job.md) Revoking a token or a grant stopped no running job
+- [2754](2754-revoke-stopped-at-a-repeated-deletion.md) `token revoke` stopped at a repeated deletion
+- [2755](2755-a-check-of-access-never-expired.md) A check of access held for as long as a job was open
+- [2756](2756-users-chunks-were-decoded-in-nodes.md) C code decoded users' chunks inside the nodes
+- [2757](2757-a-linked-variable-fails-like-any-link.md) A linked variable in a user's source fails with status 1
+- [2758](2758-run-and-node-on-a-copy.md) `run`, and a node started by hand, on a copy of CLUSTER reached the original
+- [2759](2759-a-down-with-a-token-cancelled-the-launch.md) A `down` that was refused for its token cancelled the Slurm job
+- [2760](2760-down-took-a-stall-for-no-nodes.md) `down` succeeded while all nodes were stalled
+- [2761](2761-up-counted-another-launchs-nodes.md) `up --on slurm` counted another launch's nodes
+- [2762](2762-a-long-prolog-cancelled-the-launch.md) A Slurm prolog of over 30 s cancelled the launch
+- [2763](2763-scratch-in-memory-ignored-the-allocation.md) Scratch on a tmpfs ignored the Slurm job's memory
+- [2764](2764-an-up-on-dask-stopped-the-running-cluster.md) An `up` on Dask stopped the running cluster
+- [2765](2765-dask-workers-each-budgeted-the-whole-disk.md) Dask workers on one machine each budgeted 80% of its disk
+- [2766](2766-a-token-shut-its-user-out-of-their-own-cluster.md) The shared cluster's token shut its user out of their own
+- [2767](2767-parsing-a-request-passed-the-budget.md) Parsing one request took a node far over its memory
+- [2768](2768-doctor-left-folders.md) `doctor` left its folders, and was silent about hard links
+- [2769](2769-what-nodes-parse-of-users-files.md) What nodes parse of the files that users can write
+- [2770](2770-sharing-opened-the-earlier-stages.md) Sharing an updated result opened its earlier stages
+- [2771](2771-dask-nodes-lost-their-options.md) Nodes on Dask lost their options once all had gone
+- [2772](2772-drain-took-a-cut-off-node-for-gone.md) `drain` took a machine that was cut off for gone
+- [2773](2773-doctor-passed-what-it-had-not-tried.md) `doctor` passed what it had not tried
+- [2774](2774-a-hidden-cluster-inside-the-source.md) A refused request on Dask put CLUSTER inside its source
+- [2775](2775-cancel-failed-once-dest-was-deleted.md) `cancel` without nodes failed once DEST was deleted
+- [2776](2776-limits-of-security-that-stay.md) Limits of security and operating that stay
+
+## More bugs of progress and checkpoints
+
+- [2800](2800-a-hung-scratch-disk-kept-the-leaders-cores.md) A hung scratch disk kept the leader from its cores
+- [2801](2801-a-gang-that-keeps-losing-nodes-saves-often.md) A gang that kept losing nodes saved nothing
+- [2802](2802-a-stalled-mount-hung-planning.md) A stalled mount hung the planning of a command
+- [2803](2803-a-leaving-reader-cuts-its-long-batches.md) The checkpoint of a mean kept nothing
+- [2804](2804-members-saved-by-their-own-clocks.md) A replaced node made periodic checkpoints useless
+- [2805](2805-more-nodes-refused-a-job-that-fits-fewer.md) More nodes refused a job that fits fewer
+- [2806](2806-a-part-was-not-written-again-after-eviction.md) A rechunk failed for space that caches held
+- [2807](2807-checkpoints-between-jobs.md) A later job lost what checkpoints had kept
+- [2808](2808-a-time-limit-cancelled-the-job.md) A batch job's time limit cancelled the job
+
+## More bugs of buckets and repositories
+
+- [2850](2850-a-paused-publisher-put-an-old-chunk-back.md) A paused publisher could put an old chunk back
+- [2851](2851-a-stalled-marker-destroyed-a-chunk.md) A marker that stalled inside S3 destroyed the chunk of a rerun
+- [2852](2852-completions-without-a-condition.md) Where S3 ignores a completion's condition, a job could replace another program's file
+- [2853](2853-locks-of-one-machine.md) With local locks, two machines could overwrite one DEST at once
+- [2854](2854-the-lease-on-gcs.md) The default `--silence` wrote the lease faster than GCS allows
+- [2855](2855-two-losses-that-have-no-fix.md) Two known bugs that have no fix
+- [2856](2856-a-deleted-head-came-back.md) A repeated put brought back the head of a deleted repository
+- [2857](2857-two-overwrites-left-no-result.md) Two overwrites at once in a bucket left no result
+- [2858](2858-a-late-swap-after-no-change.md) A late swap replaced an update that had made no snapshot
+- [2859](2859-a-full-volume-in-the-last-step.md) A full volume left an update half installed for good
+- [2860](2860-a-lost-manifest-of-a-coordinate.md) An overwrite named the lost manifest of a coordinate again
+
+## More bugs of tests
+
+- [2900](2900-tests-that-hid-faults.md) Tests that hid faults, read again
+- [2901](2901-limits-that-were-bugs.md) Known issues that had become limits, and pages that disagreed
+- [2902](2902-changed-tests-of-0-8-0-read-again.md) The last changes to tests before 0.8.0, read again
