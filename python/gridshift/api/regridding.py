@@ -21,7 +21,6 @@ from gridshift.api.origins import Origin
 from gridshift.api.reindex import with_attributes_of
 from gridshift.api.selections import Selections
 from gridshift.api.variable import Variable, concatenated
-from gridshift.api.whole_grids import grid_of
 from gridshift.errors import RequestRefused
 from gridshift.weights.given import GivenWeights
 from gridshift.weights.grids import Grid
@@ -68,7 +67,7 @@ class Regridding(Selections):
         if weights is None and (target is None or (method or "conservative") not in METHODS):
             raise RequestRefused(f"regrid takes a target and one of {list(METHODS)}, or weights")
         if weights is None:
-            source, grid = grid_of(self, "the array"), _target_grid(target)
+            source, grid = Grid.of(grid_variables(self), "the array"), _target_grid(target)
             matrices = METHODS[method or "conservative"](source, grid)
         else:
             grid, matrices = self._given_weights(GivenWeights.of(weights), target, method)
@@ -140,8 +139,8 @@ def _target_grid(target: Any) -> Grid:
     if isinstance(target, Real):
         return Grid.regular(float(target))
     if isinstance(target, Computation):
-        return grid_of(target, "the target")
-    if isinstance(target, xr.DataArray):
+        target = grid_variables(target)
+    elif isinstance(target, xr.DataArray):
         target = target.coords.to_dataset()
     if not isinstance(target, xr.Dataset):
         raise RequestRefused(

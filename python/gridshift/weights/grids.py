@@ -26,8 +26,6 @@ class Grid:
     dataset: AnyDataset
     lat_name: Hashable
     lon_name: Hashable
-    wholes: tuple[Grid, ...] = ()
-    """The grids from which its rows and columns may have been picked."""
 
     @property
     def lat(self) -> AnyVariable:
@@ -116,13 +114,6 @@ class Grid:
     @property
     def is_rectilinear(self) -> bool:
         return self.lat.ndim == self.lon.ndim == 1 and self.lat.dims != self.lon.dims
-
-    def is_uneven(self) -> bool:
-        """Whether the grid is rectilinear, and one of its axes has steps of very unequal length."""
-        steps = (np.diff(np.unique(axis.values).astype(float)) for axis in (self.lat, self.lon))
-        return self.is_rectilinear and any(
-            own.size and own.max() > 1.5 * own.min() for own in steps
-        )
 
     def centres(self) -> tuple[np.ndarray, np.ndarray]:
         """The latitudes and the longitudes in degrees. They broadcast to the shape of `sizes`."""

@@ -20,23 +20,6 @@ def holes(centres: np.ndarray) -> np.ndarray:
     return np.asarray(_after_shorter_steps(steps) | _after_shorter_steps(steps[::-1])[::-1])
 
 
-def left_out(positions: np.ndarray) -> np.ndarray:
-    """Like `holes`, for rows that were picked from a grid at these ascending `positions`.
-
-    Their steps may change gradually, as they do when a grid is thinned, but do not jump.
-    """
-    steps = np.diff(positions)
-    return np.asarray(_after_jumps(steps) | _after_jumps(steps[::-1])[::-1])
-
-
-def _after_jumps(steps: np.ndarray) -> np.ndarray:
-    found = np.zeros(len(steps), bool)
-    for at in np.flatnonzero(steps[1:] >= 2 * steps[:-1]) + 1:
-        count = int(np.append(steps[at:] > 2 * steps[at - 1], False).argmin())
-        found[at : at + max(count, 1)] = True
-    return found
-
-
 def _after_shorter_steps(steps: np.ndarray) -> np.ndarray:
     """The holes that follow a shorter step, or follow such a hole and a lone row."""
     multiples = steps / steps.min()

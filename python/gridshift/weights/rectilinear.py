@@ -14,7 +14,7 @@ import numpy as np
 
 from gridshift.errors import RequestRefused
 from gridshift.weights.grids import Grid
-from gridshift.weights.holes import holes, left_out
+from gridshift.weights.holes import holes
 from gridshift.weights.matrix import Entries, Matrix, Stencil, check_size, linear, nearest, placed
 
 _SLIVER_DEGREES = 1e-9
@@ -34,8 +34,6 @@ class _Axis(NamedTuple):
     ranks: np.ndarray
     """For each element of the array, the index of its centre."""
     is_periodic: bool = False
-    whole: np.ndarray | None = None
-    """The ascending centres from which these were picked. Longitudes have several turns."""
 
     def closed(self) -> _Axis:
         """Longitudes with their first once more at the end, one turn further."""
@@ -46,21 +44,10 @@ class _Axis(NamedTuple):
 
     def holes(self) -> np.ndarray:
         """For each centre, whether any are left out before the next, or it is the last."""
-        turns = [-360, 0, 360] if self.is_periodic else [0]
-        found = holes(centres := np.add.outer(turns, self.centres).ravel())
-        if self.whole is not None:
-            found |= left_out(np.searchsorted(self.whole, centres - _SLACK_DEGREES))
-        count = len(self.centres)
-        return found[count : 2 * count] if self.is_periodic else np.append(found, True)
-
-    def picked_from(self, candidates: list[np.ndarray]) -> _Axis:
-        """The same axis. Its `whole` is the sparsest of `candidates` that has all its centres."""
-        spans = {}
-        for number, whole in enumerate(candidates):
-            before = np.searchsorted(whole, self.centres - _SLACK_DEGREES)
-            if (np.searchsorted(whole, self.centres + _SLACK_DEGREES) > before).all():
-                spans[number] = before[-1] - before[0]
-        return self._replace(whole=candidates[min(spans, key=spans.__getitem__)]) if spans else self
+        if not self.is_periodic:
+            return np.append(holes(self.centres), True)
+        three_turns = np.concatenate([self.centres - 360, self.centres, self.centres + 360])
+        return holes(three_turns)[len(self.centres) : 2 * len(self.centres)]
 
     def turned(self, longitudes: np.ndarray) -> np.ndarray:
         """`longitudes` in the turn that begins at the first centre."""
@@ -85,14 +72,9 @@ def _axes(grid: Grid, described: str) -> tuple[_Axis, _Axis]:
     is_periodic = len(gaps) > 1 and bool(gaps[first] <= 1.5 * np.sort(gaps)[-2])
     positions = np.roll(positions, -first)
     around = _Axis(lon[positions], positions, (ranks - first) % len(gaps), is_periodic)
-    around = around._replace(centres=around.turned(around.centres))
-    rows, columns = [], []
-    for whole in grid.wholes:
-        with contextlib.suppress(RequestRefused):
-            north, east = _axes(whole, described)
-            rows.append(north.centres)
-            columns.append(np.add.outer(360 * np.arange(-4, 5), east.centres).ravel())
-    return _Axis(*np.unique(lat, True, True)).picked_from(rows), around.picked_from(columns)
+    return _Axis(*np.unique(lat, True, True)), around._replace(
+        centres=around.turned(around.centres)
+    )
 
 
 def _stored_cells(grid: Grid, described: str) -> list[tuple[_Axis, np.ndarray]]:
