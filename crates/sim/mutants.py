@@ -72,7 +72,7 @@ MUTANTS = {
             (
                 "shuffle/src/owner/tile.rs",
                 "missing: missing.lock().clone(),",
-                "missing: if ON { (*self.expected).clone() } else { missing.lock().clone() },",
+                "missing: if ON { Lacking::all_of(&self.expected) } else { missing.lock().clone() },",
             ),
         ],
     ),

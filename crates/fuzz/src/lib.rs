@@ -147,6 +147,12 @@ fn with_boundary_number(seed: &[u8], random: &mut StdRng) -> Vec<u8> {
 ///
 /// If `work` ever holds more than `max_bytes` of Rust's heap.
 pub fn within<T>(max_bytes: u64, work: impl FnOnce() -> T) -> T {
+    // `work` may catch a panic, and the symbols of its backtrace take 100 MB.
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| {
+        let report = std::panic::take_hook();
+        std::panic::set_hook(Box::new(move |panic| allocation_counter::opt_out(|| report(panic))));
+    });
     let mut value = None;
     let held_bytes = allocation_counter::measure(|| value = Some(work())).bytes_max;
     assert!(held_bytes <= max_bytes, "{held_bytes} bytes were allocated, of {max_bytes}");

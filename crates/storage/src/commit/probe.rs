@@ -114,8 +114,8 @@ impl Destination {
             [Move { from: staged, to: published.clone(), len, checksum, mode, replaced: None }];
         // Under a claim, a store that can rename an object is asked to.
         let claim = client.takes_source(&publish[0]).then_some(0);
-        let publisher = claim.map(|id| Publisher { revision: Revision::first(id), masks: false });
-        client.place_under(publisher, &publish, 1, || ready(Ok(()))).await?;
+        let job = claim.map(|id| Publisher { revision: Revision::first(id), masks: false });
+        client.place_under(job, &publish, 1, || ready(Ok(()))).await?;
         if !client.is_file_system() {
             client.open_uploads(&published).await?;
         }
