@@ -43,6 +43,7 @@ fn a_new_leader_lets_readers_replay() {
 
 #[test]
 fn damaged_or_unwritten_blocks_are_read_again() {
+    check(&losing_an_owner(rechunk()).with_spare_memory(0), is_cheap);
     for kind in [FaultKind::CorruptDisk, FaultKind::FailDisk, FaultKind::FillDisk] {
         // With more memory, no log would use its disk.
         let mut scenario = losing_an_owner(rechunk()).with_spare_memory(0);

@@ -27,7 +27,8 @@ fn a_job_whose_source_falls_silent_fails_within_three_minutes() {
             let silent = Scenario { nodes, input_store, ..scenario(workload, &[silent]) };
             check(&silent.with_spare_memory(MIB), |report| {
                 wait_s(report, &pattern!(UserTold(Failed))) < 180.0
-                    && report.has(&job_error("the source"))
+                    // The check for an outage may come first, and names the source by its address.
+                    && ["the source", "years=2019 does not answer"].into_iter().any(|words| report.has(&job_error(words)))
             });
         }
     }
@@ -365,10 +366,17 @@ fn thirty_kills_among_two_nodes_fail_a_job_at_most_for_making_no_net_progress() 
     assert!(failed_s.iter().all(|failed_s| (113.0..183.0).contains(failed_s)), "{failed_s:?}");
 }
 
+/// Most kills must spare the ten readers, or they lose more than arrives, and the job is right to fail.
 #[test]
 fn a_job_whose_every_read_takes_minutes_outlives_thirty_coordinators() {
-    let report = lose_thirty_coordinators(16, 8, 200_000);
-    assert!(!report.has(&job_error("no net progress")), "slow reads were taken for no progress");
+    [48, 56, 64].into_par_iter().for_each(|nodes| {
+        let report = lose_thirty_coordinators(nodes, 8, 200_000);
+        assert!(report.times_s(&pattern!(FaultInjected { .. })).last() > Some(&120.0));
+        assert!(
+            !report.has(&job_error("no net progress")),
+            "slow reads were taken for no progress on {nodes} nodes"
+        );
+    });
 }
 
 /// On 16 nodes, no batch is fetched whole while the kills last.
