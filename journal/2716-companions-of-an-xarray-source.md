@@ -7,5 +7,6 @@
 **Cause.** Those variables were taken from the files without a comparison, and a copy restored only `bounds` from the encoding.
 
 **Fix.** An object in which they differ from its files is copied, with its `grid_mapping`. Bounds that the calendar of their times cannot hold are refused by name.
+The comparison at first missed the bounds of a single step, as after `isel(time=3)` (z12).
 
 **Test.** `tests/formats/test_cmip_files.py`.

@@ -288,3 +288,37 @@ v = v.where(v == whole).isel(lon=again, time=again)""",
 def test_a_random_program_that_lost_a_coordinate_keeps_it(both, program):
     both.run(program)
     xr.testing.assert_equal(both.ours("v"), both.eager["v"].astype(float))
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        "x.sizes['time']",
+        "int((x > 2).sum())",
+        "int(x.isnull().sum())",
+        "np.datetime64('now')",
+        "str(np.datetime64('now'))",
+    ],
+)
+def test_map_blocks_does_not_guess_a_coordinate_from_an_empty_block(both, code):
+    with pytest.warns(UserWarning, match="leaving out the function's coordinates"):
+        lazy = both.lazy["t"].map_blocks(
+            lambda x: x.assign_coords(n=eval(code, {"x": x, "np": np}), height=2)
+        )
+    xr.testing.assert_equal(both.compute(lazy), both.eager["t"].assign_coords(height=2))
+
+
+@pytest.mark.parametrize(
+    ("units", "same", "other"),
+    [
+        ("m s**-1", "m/s", "km/h"),
+        ("mm/day", "mm d-1", "mm/s"),
+        ("kg m-2 s-1", "kg/s/m2", "kg/m2"),
+        ("W m-2", "W/m^2", "W m2"),
+    ],
+)
+def test_two_spellings_of_a_quotient_are_combined(both, units, same, other):
+    code = "t[:3].assign_attrs(units={!r}).combine_first(t[3:].assign_attrs(units={!r}))"
+    both.assert_same(code.format(units, same))
+    with pytest.raises(RequestRefused, match="different units"):
+        both.ours(code.format(units, other))

@@ -126,3 +126,28 @@ def test_a_mean_of_cells_of_unknown_area_needs_weights(both):
 def test_a_dimension_of_names_may_be_called_lat():
     x = xr.DataArray([1.0, 2], {"lat": ["north", "south"]})
     assert gridshift.source(x).regions(xr.ones_like(x)).max().item() == 2
+
+
+STATIONS = xr.DataArray([0, 7, 9], dims="station")
+
+
+@pytest.mark.parametrize(
+    "part", [{"lat": [1]}, {"lon": [1]}, {"lat": [1], "lon": [1]}, dict.fromkeys(GRID, STATIONS)]
+)
+def test_one_row_one_column_and_stations_need_no_weights(part, both):
+    lazy, eager = (own["ds"].x.isel(part) for own in (both.lazy, both.eager))
+    masks, areas = FRACTIONS.isel(part), None if "lat" in part else AREA
+    expected = regional(eager, masks, areas, "mean", True)
+    xr.testing.assert_allclose(both.compute(lazy.regions(masks).mean()), expected, 1e-12)
+
+
+def test_a_list_of_cells_does_not_pass_for_stations(both):
+    rows = both.eager["ds"].stack(cell=["lat", "lon"]).reset_index("cell").compute()
+    mesh = rows.isel(cell=[0, 100, 200])
+    for axis in GRID:
+        mesh[f"{axis}_bnds"] = mesh[axis].variable + xr.Variable("vertex", [-1, 0, 1])
+        mesh[axis].attrs["bounds"] = f"{axis}_bnds"
+    for cells in (rows, mesh):
+        labels = xr.DataArray(np.zeros(cells.sizes["cell"], int), dims="cell")
+        with pytest.raises(gridshift.RequestRefused, match="weights=1"):
+            gridshift.source(cells).x.regions(labels).mean()

@@ -57,8 +57,10 @@ def test_a_copy_keeps_a_grid_mapping_that_xarray_has_made_a_coordinate(file, sto
     assert found.t2m.attrs.get("grid_mapping") == "crs"
 
 
-def test_bounds_of_time_that_were_corrected_in_xarray_are_stored(file, stored):
-    opened = xr.open_dataset(file)
+@pytest.mark.parametrize("steps", [slice(None), 3])
+def test_bounds_of_time_that_were_corrected_in_xarray_are_stored(file, stored, steps):
+    opened = xr.open_dataset(file).isel(time=steps)
+    assert str(file) in gridshift.source(opened)._source
     opened["time_bnds"] = opened.time_bnds.variable - np.timedelta64(6, "h")
     np.testing.assert_array_equal(stored(gridshift.source(opened)).time_bnds, opened.time_bnds)
 

@@ -340,3 +340,17 @@ def test_a_package_on_pythonpath_is_sent_only_if_it_was_edited(new_cluster, tmp_
     monkeypatch.setenv("PYTHONPATH", str(elsewhere))
     run(elsewhere, tmp_path / "edited", cluster, lambda text: text.replace("E = 2", "E = 3"))
     assert (gridshift.open(tmp_path / "edited").t2m > gridshift.open(plain).t2m + 100).all()
+
+
+def test_a_script_whose_line_a_warning_shows_is_not_a_file_that_was_read(cluster, tmp_path):
+    script = """
+import sys, warnings, gridshift
+def peak(values, axis):
+    warnings.warn("shown with this line")
+    return values.max(axis)
+t2m = gridshift.source("synth://?years=2019..2019&grid=2x3").t2m
+t2m.reduce(gridshift.function(peak, version="1"), "time").to_zarr("out", cluster=sys.argv[1])
+"""
+    for comment in ("", "# An edit."):
+        (tmp_path / "script.py").write_text(script + comment)
+        subprocess.run([sys.executable, "script.py", cluster.location], cwd=tmp_path, check=True)

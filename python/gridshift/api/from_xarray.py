@@ -206,7 +206,7 @@ def _check_companions(data: xr.Dataset, lazy: Any, files: list[xr.Dataset]) -> N
         own, stored = data.variables[name], [file[name] for file in files if name in file.variables]
         if own.attrs and stored and all(_are_edited(own.attrs, other.attrs) for other in stored):
             raise NotFromFiles(f"the attributes of {name} are not those of its files")
-        found = lazy[name] if own.dtype.kind in "MO" and own.ndim > 1 and name in lazy else None
+        found = lazy[name] if own.dtype.kind in "MO" and own.ndim and name in lazy else None
         if isinstance(found, xr.DataArray) and found.shape == own.shape:
             # Files that count time in different units are joined with some rounding.
             second = timedelta(seconds=1) if own.dtype == object else np.timedelta64(1, "s")

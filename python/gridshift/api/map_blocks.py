@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import functools
+import re
 import warnings
 from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
 from typing import Any
@@ -21,6 +22,9 @@ from gridshift.udf.function import function, stored_type
 from gridshift.udf.trial import Sample, Trial
 
 _UNNAMED = "__array__"
+_PROBES = (1e9, -1e9, np.nan)
+"""Values that change a sum, or a count of what is above a threshold, below it or missing."""
+_TIME_OF_DAY = re.compile(r"\d:\d\d")
 
 
 class MapBlocks:
@@ -65,6 +69,33 @@ class MapBlocks:
             for name, labels in self.template.coords.variables.items()
             # Of an empty block a function makes empty coordinates, or NaN.
             if name not in known and (template is not None or labels.notnull().any())
+        }
+        if template is None and self._added:
+            self._added = self._constants_among(self._added)
+
+    def _constants_among(self, guessed: Mapping[str, Any]) -> dict[str, xr.Variable]:
+        """Those coordinates of an empty block's result that small blocks give too."""
+
+        def small(arg: Any, value: float) -> Any:
+            if not _is_xarray(own := _in_memory(arg)):
+                return adapters.fresh(own)
+            own = own.isel(dict.fromkeys(own.dims, slice(2)))
+            return xr.full_like(own, value, float) if isinstance(arg, Computation) else own.copy()
+
+        try:
+            with warnings.catch_warnings(action="ignore"):
+                blocks = ([small(arg, value) for arg in self._args] for value in _PROBES)
+                found = [
+                    adapters.call_on_copies(self._udf.func, dict(self._kwargs), *block).coords
+                    for block in blocks
+                ]
+        except Exception:  # It may need larger blocks.
+            return {}
+        return {
+            name: labels
+            for name, labels in guessed.items()
+            if all(name in own and labels.equals(own[name].variable) for own in found)
+            and not _TIME_OF_DAY.search(str(labels.values))  # The clock may not have ticked yet.
         }
 
     def variables(self) -> dict[str, Variable]:

@@ -12,6 +12,7 @@ import fcntl
 import functools
 import importlib
 import inspect
+import linecache
 import math
 import os
 import pickle
@@ -174,7 +175,11 @@ class _OpenedFiles:
                 and os.path.isfile(path)
             )
 
-        return [path for path in self._read - self._written if is_data(Path(path))]
+        # Python reads code to show the line of a warning, and to import what it has not compiled.
+        code = [entry[-1] for entry in linecache.cache.values()]
+        code += [inspect.getattr_static(own, "__file__", None) for own in [*sys.modules.values()]]
+        ignored = self._written | {os.path.abspath(path) for path in code if isinstance(path, str)}
+        return [path for path in self._read - ignored if is_data(Path(path))]
 
     def _note(self, path: str, flags: int) -> None:
         (self._written if flags & os.O_ACCMODE else self._read).add(os.path.abspath(path))

@@ -53,11 +53,15 @@ class Grid:
 
     @classmethod
     def along(cls, dataset: AnyDataset, dims: Collection[Hashable]) -> Grid | None:
-        """The grid of `dataset`, with one global cell for an axis that is not along `dims`."""
+        """The grid of `dataset`, with one global cell for an axis that is constant along `dims`."""
         variables, names = dict[Hashable, AnyVariable](dataset.variables), []
         for axis, end in (("latitude", 90.0), ("longitude", 180.0)):
             name = _coordinate(dataset, axis)
-            if name is None or {*variables[name].dims}.isdisjoint(dims):
+            if (
+                name is None
+                or variables[name].size == 1
+                or {*variables[name].dims}.isdisjoint(dims)
+            ):
                 name = f"every {axis}"
                 variables[name] = PlainVariable((name,), np.zeros(1))
                 variables[f"{name}_b"] = PlainVariable((f"{name}_b",), np.array([-end, end]))
@@ -114,6 +118,16 @@ class Grid:
     @property
     def is_rectilinear(self) -> bool:
         return self.lat.ndim == self.lon.ndim == 1 and self.lat.dims != self.lon.dims
+
+    @property
+    def is_of_stations(self) -> bool:
+        """Whether it is a list of points, which neither have bounds nor lie in rows or columns."""
+        is_list = self.lat.ndim == 1 and self.lat.dims == self.lon.dims
+        return is_list and all(
+            "bounds" not in {*axis.attrs, *axis.encoding}
+            and 2 * len(np.unique(axis.values)) >= axis.size
+            for axis in (self.lat, self.lon)
+        )
 
     def centres(self) -> tuple[np.ndarray, np.ndarray]:
         """The latitudes and the longitudes in degrees. They broadcast to the shape of `sizes`."""

@@ -65,7 +65,7 @@ def areas_along(dataset: xr.Dataset, sizes: Mapping[str, int]) -> np.ndarray:
     """The relative area of each element of these dimensions. It is 1 unless they span a grid."""
     try:
         grid = Grid.along(dataset, sizes) or Grid.of_rotated_pole(dataset)
-        if grid is None or grid.sizes.keys().isdisjoint(sizes):
+        if grid is None or grid.is_of_stations or grid.sizes.keys().isdisjoint(sizes):
             return np.ones(math.prod(sizes.values()))
         areas = xr.Variable([*grid.sizes], cell_areas(grid))
     except RequestRefused as refusal:
