@@ -211,3 +211,10 @@ def test_a_difference_by_roll_crosses_no_missing_file(tmp_path):
     t2m = gridshift.source(quarters(tmp_path, lambda name: name != "2002-07"))["t2m"]
     with pytest.raises(gridshift.RequestRefused, match='time_gaps="allow"'):
         (t2m - t2m.roll(time=1)).compute()
+
+
+@pytest.mark.xfail(reason="an interpolation is not checked", raises=pytest.fail.Exception)
+def test_an_interpolation_bridges_no_missing_file(tmp_path):
+    t2m = gridshift.source(quarters(tmp_path, lambda name: name != "2002-07"))["t2m"]
+    with pytest.raises(gridshift.RequestRefused, match='time_gaps="allow"'):
+        t2m.interp(time=dates("2002-08", 9)).compute()

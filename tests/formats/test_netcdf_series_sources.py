@@ -155,3 +155,20 @@ def test_corrected_years_are_overwritten_one_by_one_before_another_is_added(stor
     assert not add(corrected.sel(time="2021"), mode="w")
     assert add(corrected.sel(time="2020"), mode="w")
     assert add(corrected.sel(time="2021"))
+
+
+@pytest.mark.xfail(reason="only one 0 and one 1 are sampled", raises=AssertionError)
+def test_other_flags_add_no_year(store, add):
+    add(store("in.zarr", (YEARS > 280).astype("i1"), time=100).sel(time="2019"))
+    assert not add(store("in.zarr", (YEARS > 200).astype("i1"), time=100).sel(time="2020"))
+
+
+@pytest.mark.xfail(reason="checksums depend on the tiles", raises=AssertionError)
+def test_an_equal_baseline_in_other_tiles_adds_a_year(store, add):
+    def anomalies(year, **chunks):
+        t2m = store("in.zarr", weather(1096, (40, 60)), **chunks)
+        normal = t2m.sel(time="2019").groupby("time.month").mean()
+        return t2m.sel(time=year).groupby("time.month") - normal
+
+    add(anomalies("2020", time=137))
+    assert add(anomalies("2021", time=1096, lat=10, lon=10))

@@ -223,11 +223,12 @@ def test_a_value_that_one_reading_of_an_ambiguous_range_excludes_fails_the_job(t
 
 @pytest.mark.parametrize("name", ["in.zarr", "in.nc"])
 @pytest.mark.parametrize("scale", [7.0, np.float32(7)])
-def test_an_ambiguous_range_is_applied_only_where_no_flag_can_pass(tmp_path, on, name, scale):
+def test_an_ambiguous_range_is_applied_as_netcdf4_applies_it(tmp_path, on, name, scale):
     packing = ("i2", {"scale_factor": scale, "valid_range": [0.0, 50.0]})
     source = save(tmp_path / name, values(), packing)
-    with pytest.raises(gridshift.JobFailed, match=r"holds 77.*if that bounds unpacked values"):
-        gridshift.source(source, valid_range="apply").x.max().compute(**on)
+    with pytest.raises(gridshift.JobFailed, match=r"(?s)holds 77.*only as stored numbers"):
+        gridshift.source(source).x.max().compute(**on)
+    assert gridshift.source(source, valid_range="apply").x.max().compute(**on) == 77
     assert gridshift.source(source).x.isel(time=slice(4, None), lat=0).max().compute(**on) == 49
     assert gridshift.source(source, valid_range="ignore").x.max().compute(**on) == 77
     outside_both = save(tmp_path / f"other-{name}", values(outlier=777), packing)

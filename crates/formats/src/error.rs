@@ -275,22 +275,6 @@ pub enum SourceError {
         range: String,
     },
 
-    /// A value that its variable's valid range excludes only if that bounds unpacked values.
-    #[error(
-        "input chunk {chunk} holds {value}, which is outside the variable's valid range if that \
-         bounds unpacked values, {range}, but not if it bounds the stored integers\n  Give the \
-         range the type of those integers, as with ncatted. Or ignore the valid range, and mask \
-         with `where`."
-    )]
-    OutOfUnpackedRange {
-        /// The chunk's name.
-        chunk: String,
-        /// The value, as it is shown.
-        value: String,
-        /// The range, as it is shown.
-        range: String,
-    },
-
     /// Stored bytes that do not decode to the chunk that the metadata describes.
     #[error(
         "input chunk {chunk} is truncated or corrupt: {problem}\n  \
@@ -465,8 +449,8 @@ impl From<&SourceError> for Failure {
                 let message = message![
                     format!(
                         "input chunk {chunk} holds {value}, which is outside the variable's valid \
-                         range, {range}\n  netCDF4 takes such a value for missing, and xarray for \
-                         data. If it is missing, pass "
+                         range, {range}\n  netCDF4 masks by a valid range, and xarray does \
+                         not. If the value is missing, pass "
                     ),
                     Flag::ValidRangeApply,
                     ".\n  If the range is outdated, as after a change of units, pass ",
@@ -474,9 +458,6 @@ impl From<&SourceError> for Failure {
                     ".\n  Either makes another request, which needs a new DEST or --overwrite.",
                 ];
                 Self::new(CorruptInput, message).about(chunk)
-            }
-            SourceError::OutOfUnpackedRange { chunk, .. } => {
-                Self::new(CorruptInput, error.to_string()).about(chunk)
             }
             SourceError::MaybeDefaultFill(chunk) => {
                 let message = message![

@@ -64,39 +64,25 @@ impl RangeCheck {
     fn check(&self, chunk: &Input, wanted: Option<&Region>, elements: &[u8]) -> Result<()> {
         let packing = self.packing_of(chunk);
         let Some(RangeRule::Checked(stored)) = packing.range_rule else { return Ok(()) };
-        let Some((value, range)) = self.value_outside(stored, chunk, wanted, elements) else {
-            return Ok(());
-        };
-        let chunk = self.source.address(chunk);
-        // Beside a range that masks, the check is for its other reading.
-        Err(match packing.valid_min.or(packing.valid_max) {
-            Some(_) => SourceError::OutOfUnpackedRange { chunk, value, range }.into(),
-            None => SourceError::OutOfRange { chunk, value, range }.into(),
-        })
-    }
-
-    /// A selected value among `elements` that the `stored` bounds exclude, and the range, as they are shown.
-    fn value_outside(
-        &self,
-        stored: Bounds,
-        chunk: &Input,
-        wanted: Option<&Region>,
-        elements: &[u8],
-    ) -> Option<(String, String)> {
-        let packing = self.packing_of(chunk);
         let is_unpacked = self.input.encoding.range_rule == Some(RangeRule::CheckedInEachFile);
         let bounds = if is_unpacked { unpacked(packing, stored) } else { stored };
         // The chunks of a held input are stored ones, and not those of its view.
         let view = self.input.view.as_ref().filter(|_| self.input.is_held);
         let hull = view.map_or_else(|| self.selected.clone(), |view| view.hull(&self.selected));
-        let region = hull.intersect(&chunk.region)?;
-        let region = region.intersect(wanted.unwrap_or(&region))?;
+        let region = hull.intersect(&chunk.region);
+        let Some(region) = region.and_then(|region| region.intersect(wanted.unwrap_or(&region)))
+        else {
+            return Ok(());
+        };
         let is_selected = |index: &[u64]| {
             region.0.iter().zip(index).all(|(range, index)| range.contains(index))
                 && view.is_none_or(|view| shows(view, &self.selected, index))
         };
         let span = wanted_bytes(chunk, &region, 1);
-        let number = self.first_outside(bounds, (&chunk.region, elements), span, is_selected)?;
+        let Some(number) = self.first_outside(bounds, (&chunk.region, elements), span, is_selected)
+        else {
+            return Ok(());
+        };
         let value = if is_unpacked {
             show(packing, number)
         } else {
@@ -106,7 +92,12 @@ impl RangeCheck {
         };
         let [range, as_stored] =
             [unpacked(packing, stored), stored].map(|bounds| show_range(packing, bounds));
-        Some((value, with_stored(range, &as_stored)))
+        let (chunk, mut range) = (self.source.address(chunk), with_stored(range, &as_stored));
+        if !packing.dtype.is_float() && packing.scale.or(packing.offset).is_some() {
+            range += "\n  A range in floats is checked both as stored and as unpacked numbers. \
+                      netCDF4 and `apply` read it only as stored numbers.";
+        }
+        Err(SourceError::OutOfRange { chunk, value, range }.into())
     }
 
     /// The first number in the `span` of the `elements` of `region` that is selected, and is outside `bounds`.

@@ -314,6 +314,9 @@ class NetCdfExport:
             problem = "are not known to be computed in the same way from the same source"
             if None in (self._series, theirs.series) and self._origin.has_the_recipe_of(theirs):
                 problem = "were computed with other values of a baseline or a mask"
+                # Samples are taken after the job, when only a computed baseline can still differ.
+                if self._origin.samples and self._origin.baselines.keys() - theirs.baselines.keys():
+                    problem = f"either have a baseline in chunks that differ, or {problem}"
             raise DestinationInUse(
                 f"{self._path} has periods that {problem}, such as {file.name}\n  {advice}."
             )

@@ -93,9 +93,10 @@ pub(crate) fn resolve(encoding: &mut Encoding, way: ValidRange) {
     if !is_declared(encoding) {
         return;
     }
+    let second_reading = encoding.range_rule.take();
     if way != ValidRange::Apply {
         let mut bounds = [encoding.valid_min.take(), encoding.valid_max.take()];
-        if let Some(RangeRule::Checked([low, high])) = encoding.range_rule {
+        if let Some(RangeRule::Checked([low, high])) = second_reading {
             bounds[0] = bounds[0].into_iter().chain(low).reduce(f64::max);
             bounds[1] = bounds[1].into_iter().chain(high).reduce(f64::min);
         }
@@ -123,13 +124,12 @@ pub(crate) fn resolve_in_each_file(
     {
         attributes.extend(bound.map(|bound| (key.into(), bound.into())));
     }
-    let is_ambiguous = packings.iter().any(|packing| packing.range_rule.is_some());
     for packing in packings {
         resolve(packing, way);
     }
     encoding.range_rule = match way {
-        ValidRange::Apply if !is_ambiguous => Some(RangeRule::AppliedInEachFile),
-        ValidRange::Error | ValidRange::Apply => Some(RangeRule::CheckedInEachFile),
+        ValidRange::Apply => Some(RangeRule::AppliedInEachFile),
+        ValidRange::Error => Some(RangeRule::CheckedInEachFile),
         ValidRange::Ignore => None,
     };
 }
