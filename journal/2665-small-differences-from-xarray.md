@@ -17,3 +17,5 @@ The tests are in `tests/api`.
 | Seed 330005, with `regrid` as the last step | An indexer along `lon` cost that its bounds, so `regrid` guessed edges. | Its labels were sent without them. | `test_no_step_loses_the_bounds` |
 | Seed 310269 | A scalar of uint64 was refused. | It now counts as int64. | `test_a_computed_unsigned_number_is_an_operand` |
 | Seed 310319 | `concat` of one cell said that labels had changed. | Variables with other dimensions shared one digest. | `test_one_cell_of_variables_with_other_dimensions_is_concatenated` |
+
+A test of [672](672-an-agreed-label-is-not-stored.md) demanded that a weighted Dataset lose its own label, which xarray keeps. It now demands that label, and xarray's whole result.

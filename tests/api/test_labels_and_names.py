@@ -137,9 +137,13 @@ def test_a_netcdf_file_has_an_agreed_date(both, cluster, tmp_path):
     xr.testing.assert_equal(xr.load_dataset(tmp_path / "out.nc").x, both.eager["last"])
 
 
-@pytest.mark.parametrize("step", [" - x.isel(lat=0)", ".weighted(x.isel(lat=0)).mean('time')"])
-def test_a_variable_without_the_dimension_brings_no_other_label_into_a_dataset(both, step):
-    assert "lat" not in both.ours(f"era.assign(zonal=x.mean('lat')).sel(lat=20){step}").coords
+@pytest.mark.parametrize(
+    ("step", "lat"), [(" - x.isel(lat=0)", None), (".weighted(x.isel(lat=0)).mean('time')", 20)]
+)
+def test_a_variable_without_the_dimension_brings_no_other_label_into_a_dataset(both, step, lat):
+    code = f"era.assign(zonal=x.mean('lat')).sel(lat=20){step}"
+    assert both.ours(code).coords.get("lat") == lat
+    assert_same_with_coordinates(both, code)
 
 
 @pytest.fixture
