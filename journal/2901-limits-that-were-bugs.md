@@ -6,7 +6,7 @@
 |---|---|
 | L6 | **Open.** Agreed with [2855](2855-two-losses-that-have-no-fix.md) that nothing stops Icechunk's stalled call and lets its others work. That does not cover the loss of its own commit after a kill, among three writers, or on NFS. |
 | L11 | The loss is fixed, by a refusal ([2271](2271-requests-that-cannot-be-made-safe.md)). Overwriting there was promised, so the refusal is **open.** |
-| L20 | Fixed ([2851](2851-a-stalled-marker-destroyed-a-chunk.md)), but **open** for a gateway that doubles the completion and passes on only the second answer. |
+| L20 | Fixed ([2851](2851-a-stalled-marker-destroyed-a-chunk.md)), but **open** for a gateway that doubles the completion and passes on only the second answer, and for a stall of over 15 minutes. |
 | W3 | **No fix is possible:** agreed with [2717](2717-sources-with-the-same-bytes.md). What can be told apart is refused ([2415](2415-one-period-under-two-stamps.md)). |
 | W12 | Mostly fixed ([2700](2700-other-data-continued-a-series.md)). **Open** if the source holds no earlier year, has chunks of over 1 GiB, or agrees in a third of the samples. |
 | W13 | Fixed for code, globals, packages and the files that the trial reads ([2655](2655-files-and-packages-under-one-version.md)). **Open** for other files. |

@@ -6,7 +6,6 @@ A reader who had written none of them read each change from 62ac4c49 on that rem
 
 | What | Now |
 |---|---|
-| `each_value_is_old_or_new` accepted any read error during an update or an edit, since markers now cause one. | DEST must hold a marker then. |
 | `test_a_job_that_may_not_list_uploads…` set `GRIDSHIFT_NO_REPEATED_REQUESTS` for the sound server too. | That case runs with the default again. |
 | Random programs excused an empty selection and a gap in time by the message alone. | The program must have an empty part, or uneven times. |
 
@@ -14,6 +13,7 @@ A reader who had written none of them read each change from 62ac4c49 on that rem
 
 | What | What it can miss |
 |---|---|
+| `each_value_is_old_or_new` accepts any read error during an update or an edit, since markers now cause one. | A chunk that is damaged for a while. It should demand that DEST holds a marker then. |
 | Random programs excuse over a dozen more refusals. | The manual lists each, but xarray takes some of those calls. |
 | `a_job_ends_with_its_users_access` needs one job to end. One that commits counts as a missed moment. | A revocation that is lost now and then. |
 | The simulation's excuse for "no net progress" counts the first starts of all leaders, of any job. | It is no wider than before, but eight sub-shuffles satisfy it. So T6 is only partly fixed. |
