@@ -336,7 +336,7 @@ def test_a_completion_that_s3_confirms_while_it_stalls_leaves_no_old_chunk(
     if flags:
         gridshift(*run, *OLD, env=s3.env)
     job = functools.partial(gridshift, *run, *NEW, *flags)
-    markers = flags.count("--overwrite")  # Its deletion writes one before the chunk.
+    markers = len(flags)  # An update or an overwrite writes one before the chunk.
     with stalled_completion(s3, url, pool, job, sender == "a gateway", markers) as stalled:
         assert_holds(s3.path(url), NEW)
     assert stalled.result() == {412}
