@@ -16,7 +16,7 @@
 
 Markers are staged before the commit, and moved like chunks, so the rules for late requests cover them. One changed file needs none. Nor does a chunk that only gains steps: an append knows that, and for an update a sandboxed subprocess decodes the partly filled chunks for up to 20 s. An edit that is given up first puts its chunks in the place of its markers.
 
-**Cost.** Each changed chunk is staged and moved twice, and each update starts one more subprocess. After a kill the masked chunks are unreadable until somebody finishes the step.
+**Cost.** Each changed chunk is staged and moved twice, and each update starts one more subprocess. After a kill the masked chunks are unreadable until somebody finishes the step. Longer updates overtake each other more often: of 2,000 simulated runs, 491 now have several updates that keep something, where the test asks for over 500. Three attempts to save requests gave 466, 498 and 495, and were dropped. The test now runs 400 more seeds, to check as many such runs as before.
 
 **What cannot be fixed.** A stock reader that fetches one chunk before the whole step and another after it asks for nothing that could tell it so.
 

@@ -79,7 +79,7 @@ fn a_key_never_gets_back_the_bytes_that_a_stalled_write_replaces() {
 #[test]
 fn no_late_or_killed_update_harms_a_result() {
     let run = |seed| checked(seed, update_dest(seed)).partial_updates;
-    let count = (0..2000).into_par_iter().map(run).filter(|&updates| updates > 1).count();
+    let count = (0..2400).into_par_iter().map(run).filter(|&updates| updates > 1).count();
     assert!(count > 500, "only {count} runs had several updates that kept something");
 }
 
