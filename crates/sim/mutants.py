@@ -72,7 +72,8 @@ MUTANTS = {
             (
                 "shuffle/src/owner/tile.rs",
                 "missing: missing.lock().clone(),",
-                "missing: if ON { Lacking::all_of(&self.expected) } else { missing.lock().clone() },",
+                "missing: if ON { Lacking::all_of(&self.expected) } "
+                "else { missing.lock().clone() },",
             ),
         ],
     ),
