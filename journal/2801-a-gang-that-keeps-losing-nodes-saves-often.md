@@ -11,3 +11,5 @@
 **Not chosen.** A more patient deadline would have kept such a job running for ever.
 
 **Tests.** `a_job_ends_although_its_two_nodes_keep_being_killed_in_turn`. The simulation now excuses "no net progress" only if the job's user saw no new high of its progress for 100 s, or if eight attempts have begun since its start. Those of other jobs and sub-shuffles count too, so that excuse is still too wide.
+
+These checkpoints hid the planted bug `repairs-not-logged-for-all-shards` from `a_job_ends_under_lasting_churn`. That test now also starts its losses later, under the same limits, and catches it again.

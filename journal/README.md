@@ -1262,6 +1262,7 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [2806](2806-a-part-was-not-written-again-after-eviction.md) A rechunk failed for space that caches held
 - [2807](2807-checkpoints-between-jobs.md) A later job lost what checkpoints had kept
 - [2808](2808-a-time-limit-cancelled-the-job.md) A batch job's time limit cancelled the job
+- [2809](2809-simulated-tests-that-passed-by-chance.md) Four simulated tests depended on the course of their seeds
 
 ## More bugs of buckets and repositories
 

@@ -41,6 +41,10 @@ fn a_quarter_lost_at_any_moment_costs_what_it_had_read() {
 /// One of thirty nodes is replaced every second, for longer than the job may take.
 #[test]
 fn a_job_ends_under_lasting_churn() {
+    [1, 10].into_par_iter().for_each(check_a_minute_of_churn);
+}
+
+fn check_a_minute_of_churn(start_s: u64) {
     let replacement = |second| Fault {
         duration: Duration::from_millis(100),
         ..Fault::after_reading_for(
@@ -49,7 +53,7 @@ fn a_job_ends_under_lasting_churn() {
             FaultKind::Kill,
         )
     };
-    let faults = (1..=60).map(replacement).collect();
+    let faults = (start_s..start_s + 60).map(replacement).collect();
     let scenario = in_a_wide_gang(Scenario { nodes: 30, faults, ..losing_an_owner(p90()) });
     let runs: Vec<_> =
         (0..4).into_par_iter().map(|seed| run(&Scenario { seed, ..scenario.clone() })).collect();
