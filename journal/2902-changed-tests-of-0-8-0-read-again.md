@@ -17,7 +17,6 @@ A reader who had written none of them read each change from 62ac4c49 on that rem
 | Random programs excuse over a dozen more refusals. | The manual lists each, but xarray takes some of those calls. |
 | `a_job_ends_with_its_users_access` needs one job to end. One that commits counts as a missed moment. | A revocation that is lost now and then. |
 | The simulation's excuse for "no net progress" counts the first starts of all leaders, of any job. | It is no wider than before, but eight sub-shuffles satisfy it. So T6 is only partly fixed. |
-| The test of a sponge stores its grid. | The same rows, if cut out by `isel`, now give NaN between them. That follows from [2650](2650-lone-rows-were-filled.md). |
 
 ## As strict, or following a deliberate change
 

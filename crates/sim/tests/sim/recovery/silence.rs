@@ -366,7 +366,15 @@ fn thirty_kills_among_two_nodes_fail_a_job_at_most_for_making_no_net_progress() 
     assert!(failed_s.iter().all(|failed_s| (113.0..183.0).contains(failed_s)), "{failed_s:?}");
 }
 
-/// Most kills must spare the ten readers, or they lose more than arrives, and the job is right to fail.
+/// A known issue (journal 2809).
+#[test]
+#[should_panic(expected = "slow reads were taken for no progress")]
+fn slow_reads_on_sixteen_nodes_outlive_thirty_coordinators() {
+    let report = lose_thirty_coordinators(16, 8, 200_000);
+    assert!(!report.has(&job_error("no net progress")), "slow reads were taken for no progress");
+}
+
+/// On so many nodes, most kills spare the ten readers.
 #[test]
 fn a_job_whose_every_read_takes_minutes_outlives_thirty_coordinators() {
     [48, 56, 64].into_par_iter().for_each(|nodes| {
