@@ -287,30 +287,42 @@ def test_every_edit_fits_the_store_that_xarray_has_made_of_the_same_file(store, 
 
 
 CONVERSIONS = {
-    "celsius": lambda data: data - 273.15,
-    "fahrenheit": lambda data: (1.8 * (data - np.float32(273.15)) + 32).where(data > 0),
-    "hectopascals": lambda data: (data / 100).resample(time="D").max(),
-    "per day": lambda data: data.clip(min=0) * 24 * 3600,
+    "K": lambda data: data - 273.15,
+    "kelvin": lambda data: (1.8 * (data - np.float32(273.15)) + 32).where(data > 0),
+    "degC": lambda data: data * 9 / 5 + 32,
+    "Pa": lambda data: (data / 100).resample(time="D").max(),
+    "kg m-2 s-1": lambda data: data.clip(min=0) * 24 * 3600,
+    "m": lambda data: 1000 * data,
 }
 
 
-@pytest.mark.parametrize("convert", CONVERSIONS.values(), ids=CONVERSIONS)
-def test_converted_values_without_units_do_not_join_unconverted_ones(store, convert):
-    early().to_zarr(store.path)
-    store.refuses("units", convert(store.lazy(late())), **APPEND)
-    store.refuses("units", convert(store.lazy(DATA).isel(time=[1])), **AUTO)
-    store.write(convert(store.lazy(late())).t2m.assign_attrs(units="K"), **APPEND)
+@pytest.mark.parametrize(("units", "convert"), CONVERSIONS.items(), ids=CONVERSIONS)
+def test_converted_values_without_units_do_not_join_unconverted_ones(store, units, convert):
+    early(data := with_attrs("t2m", units=units)).to_zarr(store.path)
+    store.refuses("units", convert(store.lazy(late(data))), **APPEND)
+    store.refuses("units", convert(store.lazy(data).isel(time=[1])), **AUTO)
+    store.write(convert(store.lazy(late(data))).t2m.assign_attrs(units=units), **APPEND)
 
 
-@pytest.mark.parametrize("convert", CONVERSIONS.values(), ids=CONVERSIONS)
-@pytest.mark.parametrize("units", [None, "K", "converted"])
-def test_the_conversion_that_made_a_store_may_be_appended(store, convert, units):
-    if units:
-        early(with_attrs("t2m", convert(DATA), units=units)).to_zarr(store.path)
+@pytest.mark.parametrize(("units", "convert"), CONVERSIONS.items(), ids=CONVERSIONS)
+@pytest.mark.parametrize("stored_units", [None, "converted"])
+def test_the_conversion_that_made_a_store_may_be_appended(store, units, convert, stored_units):
+    data = with_attrs("t2m", units=units)
+    if stored_units:
+        early(with_attrs("t2m", convert(data), units=stored_units)).to_zarr(store.path)
     else:
-        store.write(convert(store.lazy(early())))
-    stored = store.write(convert(store.lazy(late())), **APPEND)
-    xr.testing.assert_allclose(stored.t2m, convert(DATA).t2m, atol=1e-3)
+        store.write(convert(store.lazy(early(data))))
+    stored = store.write(convert(store.lazy(late(data))), **APPEND)
+    xr.testing.assert_allclose(stored.t2m, convert(data).t2m, atol=1e-3)
+
+
+@pytest.mark.parametrize(
+    ("scale", "offset"), [(1, 18), (1, 32), (1, -32), (1, 273.15), (10, 0), (0.01, 0)]
+)
+def test_other_arithmetic_is_a_correction_whatever_the_values(store, scale, offset):
+    DATA.to_zarr(store.path)
+    stored = store.write(store.lazy(DATA) * scale + offset, **AUTO)
+    xr.testing.assert_allclose(stored.t2m, DATA.t2m * scale + offset)
 
 
 def test_an_empty_store_is_judged_by_its_units(store):
@@ -320,6 +332,6 @@ def test_an_empty_store_is_judged_by_its_units(store):
     store.write(store.lazy(DATA) - 273.15, **AUTO)
 
 
-def test_kelvins_are_not_appended_to_a_store_of_degrees_without_units(store):
-    store.write(store.lazy(early()) - 273.15)
-    store.refuses("units", late(), **APPEND)
+def test_a_store_without_units_takes_kelvins_whatever_it_holds(store):
+    store.write(store.lazy(early()) * 0 + 1)
+    xr.testing.assert_equal(late(store.write(late(), **APPEND)), late())

@@ -19,7 +19,7 @@ from gridshift import stores
 from gridshift.api.lazy_files import place_holding
 from gridshift.api.logical_plan import with_all_inputs
 from gridshift.api.origins import origin_of
-from gridshift.edit.conversions import Conversion
+from gridshift.edit.conversions import Arithmetic
 from gridshift.edit.history import finished_here
 from gridshift.edit.meaning import CHECKED_ELSEWHERE
 from gridshift.edit.opened import Opened
@@ -113,7 +113,7 @@ def _new_data(
     scanned = (node.fields["variables"] for node in nodes if node.op == "scan")
     changes_input = reads_target and not requested.isdisjoint(itertools.chain(*scanned))
     reads_others = inside != sources
-    conversions = {name: Conversion.behind(own.node) for name, own in lazy._written.items()}
+    arithmetic = {name: Arithmetic.behind(own.node) for name, own in lazy._written.items()}
     return NewData(
         lazy._source + plan,
         requested,
@@ -122,7 +122,7 @@ def _new_data(
         reads_target,
         changes_input,
         reads_others,
-        conversions,
+        arithmetic,
         known_edits,
     )
 

@@ -1,26 +1,40 @@
-"""Keeps values whose units were converted apart from those that were not (journal 2604).
+"""Keeps values whose units were converted out of a store that has the old units (journal 3000).
 
-Arithmetic drops `units`, so nothing says that `t - 273.15` does not belong among kelvins. But the
-request shows the conversion, and the store's values show which side of it they are on.
+Arithmetic drops `units`, so no attribute says that `t - 273.15` does not belong among kelvins. But
+the request shows the conversion. The values are never asked: any number can be a correction.
 """
 
 from __future__ import annotations
 
-import contextlib
 import math
+import re
 from dataclasses import dataclass
 
-import numpy as np
-from zarr.abc.store import Store
-
 from gridshift.api.logical_plan import Node
-from gridshift.edit.opened import Opened
 from gridshift.errors import RequestRefused
 
-_ZERO_CELSIUS_K = 273.15
-_TEMPERATURE_OFFSETS = (_ZERO_CELSIUS_K, 459.67, 32)
-"""Only the scales of temperature have different origins. Any other offset is a correction."""
-_MAX_CORRECTING_FACTOR = 3
+_DEGREES = r"(deg(ree)?s?|°|º)?[ _.]*"
+_OFFSETS_OF_UNITS: dict[str, list[tuple[float, float]]] = {
+    _DEGREES + "k(elvins?)?": [(1, -273.15), (1.8, -459.67)],
+    _DEGREES + "c(elsius)?": [(1, 273.15), (1.8, 32)],
+    _DEGREES + "f(ahrenheit)?": [(1 / 1.8, -32 / 1.8), (1 / 1.8, 459.67 / 1.8)],
+}
+"""For each scale of temperature, the factors and offsets that convert it to the others."""
+_FACTORS_OF_UNITS: dict[str, list[float]] = {
+    r".*(s(\*\*|\^)?-1|/ ?s)": [3.6, 3600, 86400, 3600e3, 86400e3],
+    r".*(d(ay)?(\*\*|\^)?-1|/ ?d(ay)?)": [1 / 24, 1 / 86400],
+    r"j ?m(\*\*|\^)?-2|j/m(\*\*|\^)?2": [1 / 3600, 1 / 86400, 1e-6],
+    r"m(\*\*|\^)?2 ?(s(\*\*|\^)?-2|/ ?s(\*\*|\^)?2)": [1 / 9.80665],
+    r"pa": [1e-2, 1e-3],
+    r"hpa|mb(ar)?|millibars?": [100],
+    r"m|met(er|re)s?|m of water equivalent": [100, 1000, 1e-3],
+    r"mm": [1e-3],
+    r"1|\(0 - 1\)|kg ?kg(\*\*|\^)?-1|kg/kg": [100, 1000],
+    r"%|percent": [1e-2],
+}
+"""For the other usual units, the factors by which they are usually converted."""
+_CONSTANT_TOLERANCE = 1e-3
+"""People also write 273 or 273.16, and 9.81."""
 _KEEP_UNITS = frozenset(
     {"positive", "mask", "where", "maximum", "minimum", "fmax", "fmin", "rint", "floor", "ceil"}
     | {"float32", "float64", "mean", "min", "max", "median", "quantile", "first", "last"}
@@ -29,23 +43,21 @@ _KEEP_UNITS = frozenset(
 
 
 @dataclass(frozen=True)
-class Conversion:
+class Arithmetic:
     """Values that are `scale * original + offset`."""
 
     scale: float
     offset: float
-    is_of_temperature: bool
     original_units: str | None
 
     @classmethod
-    def behind(cls, node: Node) -> Conversion | None:
-        """The conversion of units among the last steps to `node`, if there is one."""
-        scale, offset, is_of_temperature = 1.0, 0.0, False
+    def behind(cls, node: Node) -> Arithmetic:
+        """What the last steps to `node` add to their input, and multiply it by."""
+        scale, offset = 1.0, 0.0
         while node.inputs and node.op != "function":
             function, constant = node.function(), _constant_operand(node)
             if function in ("add", "subtract") and constant is not None:
                 offset += scale * constant * (1 if function == "add" else -1)
-                is_of_temperature |= any(np.isclose(abs(constant), _TEMPERATURE_OFFSETS, 1e-3))
             elif function in ("multiply", "divide") and constant:
                 scale *= constant if function == "multiply" else 1 / constant
             elif function not in _KEEP_UNITS and function != "sum":
@@ -53,21 +65,28 @@ class Conversion:
             if not (values := node.value_inputs() if node.op == "map" else node.inputs):
                 break
             node = values[0]
-        if not (math.isfinite(scale + offset) and scale):
-            return None
-        if not is_of_temperature and abs(math.log(abs(scale), _MAX_CORRECTING_FACTOR)) <= 1:
-            return None
         described = node.opened.variables[node.fields["variables"][0]] if node.opened else {}
-        return cls(scale, offset, is_of_temperature, described.get("units"))
+        return cls(scale, offset, described.get("units"))
 
-    def is_closer_undone(self, new: np.ndarray, old: np.ndarray) -> bool:
-        """Whether the `new` values would be more like the `old` ones without this conversion."""
-        undone = (new - self.offset) / self.scale
-        if self.is_of_temperature:
-            done_at, undone_at, old_at = (own.mean() for own in (new, undone, old))
-        else:
-            done_at, undone_at, old_at = (np.log(abs(own).max()) for own in (new, undone, old))
-        return bool(abs(undone_at - old_at) < abs(done_at - old_at))
+    def converts(self, units: str) -> bool:
+        """Whether this is a usual conversion from `units` to others."""
+        for spellings, conversions in _OFFSETS_OF_UNITS.items():
+            # No conversion into a scale is also one out of it, so the original may lack units.
+            if _are_spelled(spellings, units, self.original_units or units):
+                return any(self._is(scale, offset) for scale, offset in conversions)
+        return any(
+            _are_spelled(spellings, units, self.original_units) and self._is(factor, 0)
+            for spellings, factors in _FACTORS_OF_UNITS.items()
+            for factor in factors
+        )
+
+    def _is(self, scale: float, offset: float) -> bool:
+        pairs = ((self.scale, scale), (self.offset, offset))
+        return all(math.isclose(*pair, rel_tol=_CONSTANT_TOLERANCE) for pair in pairs)
+
+
+def _are_spelled(pattern: str, *units: object) -> bool:
+    return all(re.fullmatch(pattern, str(own).strip().lower()) for own in units)
 
 
 def _constant_operand(node: Node) -> float | None:
@@ -81,35 +100,13 @@ def _constant_operand(node: Node) -> float | None:
     return None if is_reflected else float(constants[0])
 
 
-def check_units(
-    name: str, conversion: Conversion | None, new: Opened, old: Opened, base: Store
-) -> None:
-    """Refuses the computed variable `name` if only it, or only the store's, has been converted.
-
-    The values of `old` are read from its `base`, so that the edit does not depend on their chunks.
-    """
-    ours, theirs = (side.stored[name].attrs.get("units") for side in (new, old))
-    is_relabelled = bool(theirs and conversion and conversion.original_units == theirs)
-    if ours == "K" and not theirs:
-        conversion = Conversion(1, _ZERO_CELSIUS_K, True, None)
-    elif ours or not conversion or not (conversion.is_of_temperature or is_relabelled):
-        return
-    given, stored = _numbers(new.sample(name, is_decoded=True)), np.empty(0)
-    with contextlib.suppress(Exception):  # The edit may be the one that mends a damaged chunk.
-        stored = _numbers(Opened.any_store(base).sample(name, is_decoded=True))
-    if given.size and (
-        conversion.is_closer_undone(given, stored) if stored.size else is_relabelled
-    ):
-        held = f"values around {np.median(stored):.4g}" if stored.size else f"the units {theirs!r}"
+def check_units(name: str, arithmetic: Arithmetic, ours: object, theirs: object) -> None:
+    """Refuses the variable `name` if `arithmetic` converts `theirs`, the store's units, and the
+    request does not say in `ours` what that gives."""
+    if theirs and not ours and arithmetic.converts(str(theirs)):
         raise RequestRefused(
-            f"{name} seems to have other units than in the store: it has values around "
-            f"{np.median(given):.4g}, and the store has {held}\n"
-            "  Convert it as the store's values were. If both mean the same, give both the same "
-            "units, as with assign_attrs."
+            f"{name} has no units, and its arithmetic is that of a conversion from {theirs!r}, "
+            "which are its units in the store\n"
+            "  Leave the conversion out. If the values do belong there, say so with "
+            f"assign_attrs(units={theirs!r})."
         )
-
-
-def _numbers(values: np.ndarray) -> np.ndarray:
-    """Those of `values` that tell their units."""
-    numbers = values.astype("float64") if values.dtype.kind in "iuf" else np.empty(0)
-    return np.asarray(numbers[np.isfinite(numbers) & (numbers != 0)])

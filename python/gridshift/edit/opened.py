@@ -66,9 +66,9 @@ class Opened:
     def coding(self, name: str) -> Coding:
         return Coding.of(name, self.decoded, self.stored)
 
-    def sample(self, name: str, is_decoded: bool = False) -> np.ndarray:
+    def sample(self, name: str) -> np.ndarray:
         """The last numbers of the array `name`, which are all of a small one."""
-        variable = (self.decoded if is_decoded else self.stored).variables[name]
+        variable = self.stored.variables[name]
         for dim in variable.dims:
             if variable.size > _MAX_SAMPLE_ELEMENTS:
                 kept = max(1, variable.sizes[dim] * _MAX_SAMPLE_ELEMENTS // variable.size)

@@ -22,7 +22,7 @@ from zarr.core.sync import collect_aiterator, sync
 
 from gridshift import engine
 from gridshift.edit import history
-from gridshift.edit.conversions import Conversion, check_units
+from gridshift.edit.conversions import Arithmetic, check_units
 from gridshift.edit.links import all_linked
 from gridshift.edit.opened import Opened
 from gridshift.edit.patch import Patch
@@ -61,7 +61,7 @@ class NewData:
     changes_input: bool
     """Whether it reads a variable of the store that it also writes."""
     reads_others: bool
-    conversions: Mapping[str, Conversion | None]
+    arithmetic: Mapping[str, Arithmetic]
     edits_before_copy: Collection[str] | None
     """If the request holds values that xarray has read from the store, the edits that they have."""
 
@@ -188,7 +188,7 @@ def _compute(
     _check_is_not_in_doubt(target, earlier)
     if earlier and edit.append_dim is None:
         planned = Opened.result(store_of(data.planned))
-        placement, _, old = _place(edit, planned, data.variables, target)
+        placement, _, old = _place(edit, planned, data, target)
         if not history.is_last_edit_of(placement, str(old.stored.attrs.get("history")), earlier):
             take_mark(target, earlier, "[reported]")
             raise _UnclearRepetition(
@@ -199,7 +199,7 @@ def _compute(
     if earlier and not data.reads_others and _takes_over(target, earlier):
         return None
     if not interrupted:  # An append that is repeated would be refused for its own labels.
-        _place(edit, Opened.result(store_of(data.planned)), data.variables, target)
+        _place(edit, Opened.result(store_of(data.planned)), data, target)
     location = results.enter_context(data.compute())
     new = Opened.result(store := store_of(location))
     # Any other edit can be made twice without harm.
@@ -260,11 +260,9 @@ def _patch(edit: Edit, computed: _Computed, target: Target, folder: str, call_id
     # The engine compares the root with what the patch has read, and the job may have read earlier.
     if root_of(patch, target.zarr_format) != target.root:
         raise _busy(target)
-    placement, new, old = _place(edit, new, computed.data.variables, target, patch)
+    placement, new, old = _place(edit, new, computed.data, target, patch)
     if (known := computed.data.edits_before_copy) is not None:
         history.check_undoes_no_edit(placement, str(old.stored.attrs.get("history")), known)
-    for name in computed.data.conversions.keys() & placement.written:
-        check_units(name, computed.data.conversions[name], new, old, patch.base)
     splice(patch, placement, new, old)
     description = _history_line(placement, new, call_id)
     description += f" {mark(computed.identity, call_id)}" * computed.needs_mark
@@ -280,15 +278,19 @@ def _patch(edit: Edit, computed: _Computed, target: Target, folder: str, call_id
 def _place(
     edit: Edit,
     new: Opened,
-    variables: Collection[str],
+    data: NewData,
     target: Target,
     through: Patch | None = None,
 ) -> tuple[Placement, Opened, Opened]:
     """The place of `new`, `new` under the store's names, and the store. Only a result that is
     computed is placed `through` a patch."""
     old = Opened.any_store(target.group() if through is None else through)
-    new = new.named_like(old, variables)
-    placement = place(edit, new.decoded, variables, old.decoded, is_computed=through is not None)
+    new = new.named_like(old, data.variables)
+    is_computed = through is not None
+    placement = place(edit, new.decoded, data.variables, old.decoded, is_computed=is_computed)
+    for name in data.arithmetic.keys() & placement.written:
+        ours, theirs = (side.stored[name].attrs.get("units") for side in (new, old))
+        check_units(name, data.arithmetic[name], ours, theirs)
     check_fits(placement, new, old, edit.append_dim)
     # `gridshift.open` shows the groups of a result only while its root has no variable.
     if target.version and not old.stored.variables and claim_at(target.location):
