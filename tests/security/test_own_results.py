@@ -11,6 +11,7 @@ from pathlib import Path
 
 import psutil
 import pytest
+import zarr
 from inotify_simple import INotify, flags
 
 import gridshift as gs
@@ -340,6 +341,17 @@ def test_without_acls_the_operator_is_told_and_the_cluster_deletes(site):
         subprocess.run(["umount", "--lazy", site.bo], check=True)
 
 
+@pytest.mark.xfail(reason="mode bits cannot let in one other account", raises=AssertionError)
+def test_without_acls_a_result_is_private(site):
+    subprocess.run(["mount", "-t", "ramfs", "none", site.bo], check=True)
+    try:
+        os.chown(site.bo, UIDS["nodes"], UIDS["nodes"])
+        site.do("bo", "run", site.era, dest := site.bo / "out.zarr", *MEAN)
+        assert site.readers(dest) == {"bo"}
+    finally:
+        subprocess.run(["umount", "--lazy", site.bo], check=True)
+
+
 def test_in_a_bucket_a_user_needs_no_credentials_to_delete(s3, new_cluster, tmp_path):
     shared, bucket = MultiUserCluster(new_cluster(0), tmp_path), s3.bucket()
     shared.cluster.add(1, env=s3.env)
@@ -449,11 +461,25 @@ def test_in_a_common_folder_no_job_copies_another_users_private_result(site, com
 
 @pytest.mark.parametrize(
     ("reader", "status"),
-    [(UIDS["bo"], 0), (f"group:{TEAM_GID}", 0), ("everyone", 0), ("nobody", 2)],
+    [
+        (UIDS["bo"], 0),
+        (f"group:{UIDS['bo']}", 0),
+        ("everyone", 0),
+        ("nobody", 2),
+        (f"group:{TEAM_GID}", 2),
+    ],
 )
 def test_in_a_common_folder_jobs_read_what_is_shared(site, common, reader, status):
     site.do("ada", "share", source := common / "private.zarr", reader)
     site.do("bo", "run", source, common / "copy.zarr", "--var=t2m", status=status)
+
+
+def test_a_job_reads_several_results_of_a_team(site, common):
+    os.chown(common, -1, UIDS["bo"])
+    common.chmod(0o2755)
+    for year in (2019, 2020):
+        site.do("ada", "run", synthetic(str(year), "2x2"), common / f"{year}.zarr", *MEAN)
+    site.do("bo", "run", common / "20*.zarr", common / "both.zarr", "--var=t2m")
 
 
 def test_naming_its_owners_account_opens_no_private_result(site, common):
@@ -481,19 +507,62 @@ def test_no_job_copies_a_result_that_the_operator_has_closed(site, common):
     site.do("bo", "run", source, common / "copy.zarr", "--var=t2m", status=2)
 
 
-@pytest.mark.xfail(reason="only the nodes, who own it, may rename it there", raises=AssertionError)
-def test_a_user_overwrites_their_result_in_a_sticky_folder(site, sticky):
-    site.do("ada", "run", site.era, dest := sticky / "out.zarr", *MEAN)
+@pytest.mark.parametrize("before", ["result", "nothing", "empty", "staged", "set-aside"])
+def test_a_user_overwrites_their_result_in_a_sticky_folder(site, sticky, before):
+    dest = sticky / "out.zarr"
+    if before == "empty":
+        site.shell("ada", "mkdir", dest).check_returncode()
+    elif before != "nothing":
+        site.do("ada", "run", site.era, dest, *MEAN)
+    if before == "staged":
+        site.do("ada", "run", site.era, sticky / ".out.zarr.gridshift-new", *MEAN)
+    elif before == "set-aside":
+        dest.rename(sticky / ".out.zarr.gridshift-previous")
+
     site.do("ada", "run", site.era, dest, "--var=t2m", "--reduce=max", "--overwrite")
 
-
-@pytest.mark.xfail(reason="whoever has repeated a request stays a reader", raises=AssertionError)
-def test_repeating_a_request_opens_no_later_update(site, common):
-    site.do("bo", "run", site.era, dest := common / "private.zarr", *MEAN)
-    own = write(weather() + 1, site.ada / "unshared.zarr", {"time": 100})
-    update = ("run", own, dest, *MEAN, "--update", f"--cluster={site.folder}")
-    site.shell("ada", site.binary, *update).check_returncode()
+    assert os.listdir(sticky) == ["out.zarr"]
+    assert (zarr.open_array(dest / "t2m")[:] == weather().t2m.max("time").values).all()
     assert site.readers(dest) == {"ada"}
+
+
+def test_in_a_sticky_folder_the_nodes_move_nothing_of_anothers(site, common):
+    common.chmod(0o1777)
+    site.do("ada", "share", dest := common / "private.zarr", "everyone")
+    dest.chmod(0o777)
+    before = tree_hashes(dest)
+    overwrite = ("run", site.era, dest, "--var=t2m", "--reduce=max", "--overwrite")
+    assert "is ada's" in site.do("bo", *overwrite, status=1)
+    assert tree_hashes(dest) == before
+
+
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_repeating_a_request_opens_no_later_update(site, common, is_shared):
+    site.do("bo", "run", site.era, dest := common / "private.zarr", *MEAN)
+    if is_shared:
+        site.do("ada", "share", dest, UIDS["bo"])
+        site.do("bo", "run", site.era, dest, *MEAN)
+    own = write(weather() + 1, site.ada / f"unshared{is_shared}.zarr", {"time": 100})
+    site.do("ada", "run", own, dest, *MEAN, "--update")
+    assert site.readers(dest) == ({"ada", "bo"} if is_shared else {"ada"})
+
+
+def test_without_the_cluster_nothing_is_changed_before_a_repeaters_eyes(site, common):
+    site.do("bo", "run", site.era, dest := common / "private.zarr", *MEAN)
+    update = ("run", site.era, dest, "--var=t2m", "--reduce=max", "--update", "--memory=128MiB")
+    before = tree_hashes(dest)
+    for words in (("edit", dest), (*update, "--threads=1")):
+        assert "repeated its request" in site.shell("ada", site.binary, *words).stderr
+    assert tree_hashes(dest) == before
+
+    site.do("ada", "share", dest)
+    assert site.shell("ada", site.binary, "edit", dest).returncode == 0
+
+
+def test_a_teams_member_who_repeats_a_request_holds_up_no_edit(site, common):
+    site.do("ada", "share", dest := common / "private.zarr", f"group:{UIDS['bo']}")
+    site.do("bo", "run", site.era, dest, *MEAN)
+    assert site.shell("ada", site.binary, "edit", dest).returncode == 0
 
 
 @pytest.fixture
@@ -572,4 +641,15 @@ def test_the_operators_overwrite_of_a_repository_shuts_out_its_readers(site):
     site.do("ada", "run", site.era, dest := site.ada / "taken-over.icechunk", *MEAN)
     site.do("ada", "share", dest, UIDS["bo"])
     site.cluster.run(site.era, dest, "--var=t2m", "--reduce=max", "--overwrite")
+    assert site.readers(dest) == {"ada"}
+
+
+@pytest.mark.parametrize("name", ["updated.zarr", "updated.icechunk"])
+def test_the_operators_update_from_a_closed_source_shuts_out_the_readers(site, name):
+    site.do("ada", "run", site.era, dest := site.ada / name, *MEAN)
+    site.do("ada", "share", dest, UIDS["bo"])
+    site.cluster.run(site.era, dest, "--var=t2m", "--by=year", "--reduce=max", "--update")
+    assert site.readers(dest) == {"ada", "bo"}
+    closed = write(weather() + 1, site.home / f"closed-{name}-source", {"time": 100})
+    site.cluster.run(closed, dest, *MEAN, "--update")
     assert site.readers(dest) == {"ada"}

@@ -10,11 +10,11 @@ import pytest
 import xxhash
 import zarr
 
-from support import gridshift, wait_until
+from support import files, gridshift, wait_until
 from support.clients import wire as w
 from support.clients.page import ask
 from support.data.archives import synthetic
-from support.faults import Proxy, Recorder
+from support.faults import Held, Proxy, Recorder
 from support.multi_user import MEAN, MultiUserCluster
 from support.servers.clouds import WebServer, files_in
 
@@ -147,7 +147,6 @@ def test_an_open_job_ends_with_the_access_that_it_needs(shared, lost, is_restart
     assert (shared.ada / "out/t2m/c").exists() == (lost == "other")
 
 
-@pytest.mark.xfail(reason="only the first submission's token is recorded", raises=AssertionError)
 def test_a_job_ends_with_the_token_of_its_last_subscriber(shared):
     gridshift("allow", shared.folder, "--user=bo", f"--write={shared.ada}")
     endless = synthetic("1700..2200", "300x600")
@@ -159,7 +158,39 @@ def test_a_job_ends_with_the_token_of_its_last_subscriber(shared):
     gridshift("token", "revoke", shared.folder, "bo")
 
     shared.cluster.wait(witness, status=1)
-    assert any((shared.folder / records / job).exists() for records in ("closing", "ended"))
+    assert "revoked" in shared.cluster.wait(job, status=1)["error"]
+
+
+@pytest.mark.parametrize(("adas", "bos"), [("token", "grant"), ("grant", "token")])
+def test_a_job_goes_on_while_any_of_its_subscribers_has_access(shared, adas, bos):
+    gridshift("allow", shared.folder, "--user=bo", f"--write={shared.ada}")
+    endless, dest = synthetic("1700..2200", "300x600"), shared.ada / "out"
+    job = shared.run("ada", endless, dest, *MEAN, "--detach")["job"]
+    witness = shared.run("ada", endless, shared.ada / "witness", *MEAN, "--detach")["job"]
+    assert shared.run("bo", endless, dest, *MEAN, "--detach")["job"] == job
+
+    def take(user: str, what: str):
+        if what == "token":
+            gridshift("token", "revoke", shared.folder, user)
+        else:
+            gridshift(
+                "allow", shared.folder, "--withdraw", f"--user={user}", f"--write={shared.ada}"
+            )
+
+    take("ada", adas)
+    shared.cluster.wait(witness, status=1)
+    take("bo", bos)
+    assert ("revoked" in shared.cluster.wait(job, status=1)["error"]) == (bos == "token")
+
+
+def test_a_job_ends_with_the_grant_that_opened_anothers_private_result(shared):
+    gridshift("allow", shared.folder, "--user=bo", f"--write={shared.ada}")
+    shared.run("ada", shared.era, private := shared.ada / "private.zarr", "--var=t2m")
+    gridshift("allow", shared.folder, f"--read={private}")
+    with Held(next(iter(files(private / "t2m/c")))):
+        job = shared.run("bo", private, shared.bo / "out", *MEAN, "--detach")["job"]
+        gridshift("allow", shared.folder, f"--read={private}", "--withdraw")
+        assert "the right to read" in shared.cluster.wait(job, status=1)["error"]
 
 
 def test_all_tokens_are_revoked_though_each_deletion_finds_its_file_gone(s3):

@@ -84,17 +84,16 @@ impl InputSearch {
         Ok(None)
     }
 
-    /// Something of these regions of `arrays` that lies in none of `folders`. No link is resolved, so
-    /// this is for a user's job.
+    /// Something of these regions of `arrays` that `is_allowed` refuses. No link is resolved.
     pub async fn find_outside(
         stores: &dyn StoreProvider,
         arrays: &[(&SourceArray, Region)],
-        folders: &[Location],
+        mut is_allowed: impl FnMut(&Location) -> bool,
     ) -> Result<Option<Location>> {
         for (array, region) in arrays {
             let mut names = array.input_names(stores, region)?;
             while let Some(name) = names.try_next().await? {
-                if !folders.iter().any(|folder| name.is_within(folder)) {
+                if !is_allowed(&name) {
                     return Ok(Some(name));
                 }
                 tokio::task::consume_budget().await;

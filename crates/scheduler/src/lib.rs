@@ -65,7 +65,7 @@ pub use job::{
     plan::{JobPlan, PLAN_FORMAT, StoredPlan},
     record::{Crashes, JobRecord},
     spending::Spending,
-    subscribers::Subscribers,
+    subscribers::{Subscriber, Subscribers},
 };
 pub use job_table::JobTable;
 pub use limit::{Limit, explain_limit};

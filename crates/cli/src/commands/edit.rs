@@ -56,6 +56,7 @@ impl EditCommand {
             };
             return Ok(dest.with_edit_lock(hold).await?);
         }
+        dest.shut_out_repeaters().await?;
         let answer = match (self.plan.map(read_patch).transpose()?, Repository::of(&dest)) {
             (None, Some(repository)) => json!(repository.edit_base().await?),
             (None, None) => json!(dest.edit_base(format).await?),

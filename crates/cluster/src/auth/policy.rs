@@ -293,15 +293,24 @@ impl Policy {
         stores: &dyn StoreProvider,
     ) -> Result<ReadAccess, Error> {
         let Caller::User(user) = caller else { return Ok(ReadAccess::Anywhere) };
-        let folders = self.grants.write.get(user).into_iter().flatten().chain(&self.grants.read);
         let cluster = stores.resolve_links(&self.cluster).await?;
-        Ok(ReadAccess::Within { folders: folders.cloned().collect(), cluster })
+        Ok(ReadAccess::Within { folders: self.readable_by(user).cloned().collect(), cluster })
+    }
+
+    /// The folders that `user` may read.
+    pub(crate) fn readable_by(&self, user: &str) -> impl Iterator<Item = &Location> {
+        self.grants.write.get(user).into_iter().flatten().chain(&self.grants.read)
     }
 
     /// What keeps the job of `caller`, who names the account `uid`, out of others' private results.
-    pub(crate) fn requester(&self, caller: &Caller, uid: Option<u32>) -> Option<Requester> {
+    pub(crate) fn requester(
+        &self,
+        caller: &Caller,
+        uid: Option<u32>,
+        passes: Option<Vec<u64>>,
+    ) -> Option<Requester> {
         let public = self.grants.read.iter().cloned().collect();
-        Some(Requester { user: caller.user()?.to_owned(), uid, public })
+        Some(Requester { user: caller.user()?.to_owned(), uid, passes, public })
     }
 
     /// Whether any holder of a token may write what `real_source` names. Its links are resolved.

@@ -26,7 +26,7 @@ use crate::{
     coordinator::jobs::records::{self, StoredJob},
     election::{Lease, LeaseState},
     meta_store::MetaStore,
-    protocol::{ClientRequest, ClientResponse, FetchTrace, ResultChange},
+    protocol::{Account, ClientRequest, ClientResponse, FetchTrace, ResultChange},
     transport::MAX_USER_MESSAGE_BYTES,
 };
 
@@ -98,10 +98,32 @@ impl Client {
         submission: Submission,
         replaced: Vec<Location>,
     ) -> Result<Submitted, Error> {
-        match Box::pin(self.submit_once(submission.clone(), replaced.clone())).await {
-            Err(Error::Overtaken) => Box::pin(self.submit_once(submission, replaced)).await,
-            outcome => outcome,
+        let (mut passes, mut is_overtaken) = (Vec::new(), false);
+        passes.extend(self.pass_of(&submission.dest).await);
+        loop {
+            let submitting = self.submit_once(submission.clone(), replaced.clone(), passes.clone());
+            let outcome = Box::pin(submitting).await;
+            match &outcome {
+                Err(Error::Overtaken) if !is_overtaken => is_overtaken = true,
+                // The nodes read a result that is shared only for those who show that they can.
+                Err(Error::Refused(refusal)) if refusal.kind == FailureKind::AccessDenied => {
+                    let Some(Ok(result)) = refusal.objects.first().map(|it| it.parse()) else {
+                        return outcome;
+                    };
+                    match self.pass_of(&result).await {
+                        Some(pass) if !passes.contains(&pass) => passes.push(pass),
+                        _ => return outcome,
+                    }
+                }
+                _ => return outcome,
+            }
         }
+    }
+
+    /// What shows that a token's holder can read the `result`.
+    async fn pass_of(&self, result: &Location) -> Option<u64> {
+        result.as_path().filter(|_| self.has_token)?;
+        Box::pin(self.host.stores().destination(result).ok()?.pass()).await
     }
 
     /// Submits under one new id.
@@ -109,10 +131,12 @@ impl Client {
         &self,
         submission: Submission,
         replaced: Vec<Location>,
+        passes: Vec<u64>,
     ) -> Result<Submitted, Error> {
+        let account = self.account().map(|uid| Account { uid, passes });
         let id = JobId(self.host.random());
         let plan = submission.request.clone();
-        let request = ClientRequest::Submit(id, submission.into(), self.account(), replaced);
+        let request = ClientRequest::Submit(id, submission.into(), account, replaced);
         let bytes = request.encode().map_or(0, |message| message.len());
         if self.has_token && bytes > MAX_USER_MESSAGE_BYTES {
             return Err(Error::RequestTooLarge(bytes as u64));
@@ -154,6 +178,16 @@ impl Client {
     pub async fn share(&self, dest: &Location, readers: Vec<Reader>) -> Result<(), Error> {
         let share = ResultChange::Share(self.identify(dest).await?, readers, self.account());
         self.change(dest, share).await.map(drop)
+    }
+
+    /// Has the cluster give the result at `dest` the name `to`, which an overwrite uses for it. With
+    /// `exchanges`, a result of that name gets the name of `dest`. False if that cannot be done.
+    pub async fn rename(&self, dest: &Location, to: &str, exchanges: bool) -> Result<bool, Error> {
+        let Some(claim) = self.identify(dest).await? else { return Ok(false) };
+        match self.change(dest, ResultChange::Rename { claim, to: to.into(), exchanges }).await? {
+            ClientResponse::Renamed(is_done) => Ok(is_done),
+            _ => Err(Error::UnexpectedResponse),
+        }
     }
 
     /// The id of the claim in `dest`, by which a change that is late spares the next result.

@@ -65,7 +65,12 @@ fn control_messages() {
     let plan = JobPlan::new(&*catalog("4x6"), &request(), &OsStores).unwrap();
     let task = postcard::to_stdvec(&plan.task_at(0)).unwrap();
     let submit = postcard::to_extend(
-        &ClientRequest::Submit(JobId(1), submission.into(), Some(1000), Vec::new()),
+        &ClientRequest::Submit(
+            JobId(1),
+            submission.into(),
+            Some(super::Account { uid: 1000, passes: vec![7] }),
+            Vec::new(),
+        ),
         vec![ClientRequest::METHOD],
     );
     let status =

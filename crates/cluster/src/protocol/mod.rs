@@ -81,10 +81,9 @@ impl Rpc for FetchTrace {
 /// What a client asks of the coordinator.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ClientRequest {
-    /// Starts a job. The client chooses its id, which serves as the idempotency key. The number
-    /// is the user id of the account that a token's holder wants to be let into DEST. The job is
+    /// Starts a job. The client chooses its id, which serves as the idempotency key. The job is
     /// refused if it reads in one of the locations, which the client means to replace.
-    Submit(JobId, Box<Submission>, Option<u32>, Vec<Location>),
+    Submit(JobId, Box<Submission>, Option<Account>, Vec<Location>),
     /// Returns a job's status, when the job ends or after a short wait.
     Watch(JobId),
     /// Ends a job, and returns its final status.
@@ -109,6 +108,15 @@ pub(crate) enum ClientRequest {
     Detach(JobId),
 }
 
+/// The account in which a token's holder works.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Account {
+    /// The user id that is to be let into DEST. Nothing proves it.
+    pub uid: u32,
+    /// The [passes](gridshift_storage::Destination::pass) of some results that the account can read.
+    pub passes: Vec<u64>,
+}
+
 /// What a user can do to a result of theirs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ResultChange {
@@ -120,6 +128,13 @@ pub(crate) enum ResultChange {
     /// Replaces the accounts that may read the result with this claim. The last field is the
     /// account of a token's holder, as in a submission.
     Share(Option<u64>, Vec<Reader>, Option<u32>),
+    /// Gives the result with this claim another name in its folder, as an overwrite does.
+    Rename {
+        claim: u64,
+        to: String,
+        /// Whether the result that has that name gets this one's.
+        exchanges: bool,
+    },
 }
 
 /// A request about precomputed statistics. All but `Find` are for the operator only.
@@ -160,6 +175,8 @@ pub(crate) enum ClientResponse {
     Forecast(Box<Forecast>),
     /// The submission can no longer run under its id. Send it again under a new one.
     Overtaken,
+    /// Whether the result could be renamed in the way that was asked for.
+    Renamed(bool),
 }
 
 impl Rpc for ClientRequest {

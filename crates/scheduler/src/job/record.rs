@@ -3,7 +3,11 @@
 use gridshift_storage::{Claim, Location};
 use serde::{Deserialize, Serialize};
 
-use super::{deadline::Deadline, spending::Spending, subscribers::Subscribers};
+use super::{
+    deadline::Deadline,
+    spending::Spending,
+    subscribers::{Subscriber, Subscribers},
+};
 use crate::{JobId, JobStatus, Place, Submission};
 
 /// A job that was acknowledged, and has not ended.
@@ -15,6 +19,8 @@ pub struct JobRecord {
     pub user: String,
     /// The hash of the token that the job was submitted with. `None` for the operator's.
     pub token_hash: Option<String>,
+    /// The account that the token's holder has named.
+    pub uid: Option<u32>,
     /// Whether a token's holder has submitted the job, and one may write any of its sources.
     pub has_untrusted_input: bool,
     /// What the user asked for.
@@ -60,6 +66,12 @@ impl Crashes {
 }
 
 impl JobRecord {
+    /// All who have submitted the job, and have not withdrawn.
+    pub fn wanted_by(&self) -> Vec<Subscriber> {
+        let (user, token_hash) = (self.user.clone(), self.token_hash.clone());
+        self.subscribers.all(Subscriber { user, token_hash, uid: self.uid })
+    }
+
     /// The part of the job's status that is known without its plan.
     pub fn blank_status(&self) -> JobStatus {
         JobStatus {

@@ -10,24 +10,41 @@ use crate::{Caller, JobId};
 /// A job that is joined more often than this can be ended only by `gridshift cancel`.
 const MAX_JOINED: usize = 64;
 
+/// Who has made a submission.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Subscriber {
+    /// The user's name.
+    pub user: String,
+    /// The hash of the token that the submission came with. `None` for the operator's.
+    pub token_hash: Option<String>,
+    /// The account that a token's holder has named.
+    pub uid: Option<u32>,
+}
+
 /// The submissions that want one job. By default, that is only the one which started it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Subscribers {
     first_has_withdrawn: bool,
-    /// The user of each later submission, by the id that its client gave it.
-    joined: BTreeMap<JobId, String>,
-    /// Whether more than [`MAX_JOINED`] have joined, so that some are not listed.
-    has_overflowed: bool,
+    /// The later submissions, by the ids that their clients gave them.
+    joined: BTreeMap<JobId, Subscriber>,
+    /// Those that came after [`MAX_JOINED`] others, one for each token.
+    overflow: Vec<Subscriber>,
 }
 
 impl Subscribers {
-    /// Adds a later `submission` by `user`.
-    pub fn join(&mut self, submission: JobId, user: &str) {
+    /// Adds a later `submission` by `subscriber`.
+    pub fn join(&mut self, submission: JobId, subscriber: Subscriber) {
         if self.joined.len() < MAX_JOINED {
-            self.joined.insert(submission, user.to_owned());
-        } else {
-            self.has_overflowed = true;
+            self.joined.insert(submission, subscriber);
+        } else if self.overflow.iter().all(|known| known.token_hash != subscriber.token_hash) {
+            self.overflow.push(subscriber);
         }
+    }
+
+    /// All who want the job that `first` has started.
+    pub(super) fn all(&self, first: Subscriber) -> Vec<Subscriber> {
+        let later = self.joined.values().chain(&self.overflow).cloned();
+        (!self.first_has_withdrawn).then_some(first).into_iter().chain(later).collect()
     }
 
     /// Withdraws `submission`, if `caller` made it. The `first` submission has the job's id and
@@ -37,13 +54,13 @@ impl Subscribers {
             return caller.may_act_for(first.1)
                 && !std::mem::replace(&mut self.first_has_withdrawn, true);
         }
-        self.joined.get(&submission).is_some_and(|user| caller.may_act_for(user))
+        self.joined.get(&submission).is_some_and(|joined| caller.may_act_for(&joined.user))
             && self.joined.remove(&submission).is_some()
     }
 
     /// Whether a later submission wants the job.
     pub fn has_joined(&self) -> bool {
-        !self.joined.is_empty() || self.has_overflowed
+        !self.joined.is_empty() || !self.overflow.is_empty()
     }
 
     /// Whether nobody wants the job any more.
@@ -60,7 +77,7 @@ mod tests {
     fn a_user_withdraws_only_their_own_submissions() {
         let (mut subscribers, first) = (Subscribers::default(), (JobId(1), "ada"));
         let [ada, bo] = ["ada", "bo"].map(|user| Caller::User(user.into()));
-        subscribers.join(JobId(2), "bo");
+        subscribers.join(JobId(2), Subscriber { user: "bo".into(), ..Subscriber::default() });
         assert!(!subscribers.withdraw(&bo, JobId(1), first));
         assert!(!subscribers.withdraw(&ada, JobId(2), first));
         assert!(subscribers.withdraw(&ada, JobId(1), first) && !subscribers.is_empty());

@@ -265,6 +265,7 @@ async fn job_asking(grid: &str, id: u64, user: &str, variable: u64, flags: &Requ
         deadline: Deadline::default(),
         crashes: Crashes::default(),
         token_hash: None,
+        uid: None,
         has_untrusted_input: false,
         running_in_term: None,
         spending: crate::Spending::default(),

@@ -31,6 +31,7 @@
 //!
 //! Every step is idempotent: anyone may repeat it at any time.
 
+mod audience;
 mod checkpoints;
 mod claim;
 pub(crate) mod client;
@@ -57,6 +58,7 @@ pub(crate) mod probe;
 mod publish;
 pub(crate) mod records;
 mod removal;
+mod rename;
 mod renamed_chunks;
 mod repair;
 mod replace;

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Claim, Destination,
+    audience::Audience,
     claim::{ClaimRecord, MAX_CLAIM_BYTES},
     records::layout,
 };
@@ -32,6 +33,9 @@ pub struct Requester {
     pub user: String,
     /// The account that the client says it has. Nothing proves that.
     pub uid: Option<u32>,
+    /// The [passes](Destination::pass) by which the client shows that it can read shared results.
+    /// `None` if none is asked for, since the job has been admitted.
+    pub passes: Option<Vec<u64>>,
     /// The folders that the operator lets every user read, with all results in them.
     pub public: Vec<Location>,
 }
@@ -64,11 +68,14 @@ impl Requester {
     fn owner_if_closed(&self, result: &Location, folder: &OpenRoot) -> io::Result<Option<String>> {
         let store = result.clone().confined().open().map_err(io::Error::other)?;
         let claim = Destination::new(store, result.clone()).claim_record_in(folder)?;
-        let owner = claim.and_then(|claim| claim.user);
-        let Some(owner) = owner.filter(|owner| *owner != self.user) else {
+        let Some(ClaimRecord { id, user: Some(owner), .. }) = claim else { return Ok(None) };
+        let opened = || folder.open_folder();
+        if owner == self.user || acl::is_open_to_all(&opened()?)? {
             return Ok(None);
-        };
-        Ok((!acl::is_shared_with(&folder.open_folder()?, self.uid)?).then_some(owner))
+        }
+        let pass = Audience::pass(folder, id)?;
+        let is_shown = self.passes.as_ref().is_none_or(|passes| passes.contains(&pass));
+        Ok((!(is_shown && acl::is_shared_with(&opened()?, self.uid)?)).then_some(owner))
     }
 }
 

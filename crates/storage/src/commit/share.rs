@@ -2,7 +2,7 @@
 
 use std::io;
 
-use super::Destination;
+use super::{Destination, audience::Audience};
 use crate::{
     Error, Reader, Result, acl,
     fs::{OpenRoot, if_found},
@@ -32,7 +32,9 @@ impl Destination {
             acl::set_readers(&folder, &readers, uid)?;
             // A deletion that cannot remove the folder leaves it to the next result.
             let is_same = has_claim()?;
-            if !is_same {
+            if is_same {
+                Audience::renew(&root, id)?;
+            } else {
                 acl::set_readers(&folder, &[], uid)?;
             }
             Ok(is_same)

@@ -9,7 +9,7 @@
 //! in the kernel's own format, since libacl cannot be part of a wheel and follows links.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs::{File, Metadata, Permissions},
     io::{self, ErrorKind},
     os::unix::fs::{MetadataExt, PermissionsExt},
@@ -102,6 +102,14 @@ impl Acl {
 
     fn of(folder: &File) -> io::Result<Self> {
         Self::read(folder, ACCESS, folder.metadata()?.mode())
+    }
+
+    /// The accounts that the list names, and lets read.
+    fn named_readers(&self) -> BTreeSet<u32> {
+        let may_read = |(&(tag, id), permissions): (&Subject, &u16)| {
+            (tag == NAMED_USER && permissions & READ == READ).then_some(id)
+        };
+        self.0.iter().filter_map(may_read).collect()
     }
 
     fn allow(&mut self, subject: Subject, permissions: u16) {
@@ -229,16 +237,46 @@ fn new_lists(
 /// Lets the account `uid` read the result at `dest`, if a list can say so. Returns the folder's
 /// [inode number](crate::Claim::inode).
 pub fn add_reader(dest: &Path, granted: &Path, uid: Option<u32>) -> io::Result<Option<u64>> {
-    let folder = PathHandle::find(dest, "")?.open_folder()?;
-    check_trusted(&folder.metadata()?, granted, uid)?;
-    if let Some(uid) = uid.filter(|&uid| uid != own_uid())
-        && folder.metadata()?.uid() == own_uid()
-    {
-        let mut acl = Acl::of(&folder)?;
-        acl.allow((NAMED_USER, uid), READ);
-        is_supported(acl.write(&folder, ACCESS))?;
-    }
+    let folder = open_trusted(dest, granted, uid)?;
+    uid.map(|uid| add_guest(&folder, uid, |_| Ok(()))).transpose()?;
     lasting_inode(&folder)
+}
+
+/// Like [`add_reader`], but lets nobody in.
+pub fn inode_of(dest: &Path, granted: &Path, uid: Option<u32>) -> io::Result<Option<u64>> {
+    lasting_inode(&open_trusted(dest, granted, uid)?)
+}
+
+fn open_trusted(dest: &Path, granted: &Path, uid: Option<u32>) -> io::Result<File> {
+    let folder = PathHandle::find(dest, "")?.open_folder()?;
+    check_trusted(&folder.metadata()?, granted, uid).map(|()| folder)
+}
+
+/// Lets the account `uid` read the result in `folder`, if it cannot yet and a list can say so. Before
+/// that, `announce` is given the accounts that can.
+pub(crate) fn add_guest(
+    folder: &File,
+    uid: u32,
+    announce: impl FnOnce(&BTreeSet<u32>) -> io::Result<()>,
+) -> io::Result<()> {
+    let mut acl = Acl::of(folder)?;
+    let named = acl.named_readers();
+    let is_own = folder.metadata()?.uid() == own_uid();
+    if uid == own_uid() || named.contains(&uid) || !is_own || !are_supported(folder) {
+        return Ok(());
+    }
+    announce(&named)?;
+    acl.allow((NAMED_USER, uid), READ);
+    is_supported(acl.write(folder, ACCESS)).map(drop)
+}
+
+/// Takes the accounts `uids` off the list of `folder`. Returns those that are left, since only its owner may.
+pub(crate) fn remove_readers(folder: &File, uids: &BTreeSet<u32>) -> io::Result<BTreeSet<u32>> {
+    let mut acl = Acl::of(folder)?;
+    let named = &acl.named_readers() & uids;
+    acl.0.retain(|(tag, id), _| *tag != NAMED_USER || !named.contains(id));
+    let is_done = named.is_empty() || is_supported(acl.write(folder, ACCESS))?;
+    Ok(if is_done { BTreeSet::new() } else { named })
 }
 
 /// Closes the result at `dest` as [`create_private`] closes a new one, since another will replace it.
@@ -294,6 +332,11 @@ pub(super) fn writers(folder: &File) -> io::Result<Vec<u32>> {
         (tag == NAMED_USER && id != own_uid() && permissions & WRITE != 0).then_some(id)
     };
     Ok(Acl::of(folder)?.0.into_iter().filter_map(may_write).collect())
+}
+
+/// Whether every account may read the result in `folder`.
+pub(crate) fn is_open_to_all(folder: &File) -> io::Result<bool> {
+    Ok(folder.metadata()?.mode() as u16 & READ == READ)
 }
 
 /// Whether the result in `folder` is open to everybody, to any group, or to the account `uid` beside

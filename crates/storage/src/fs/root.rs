@@ -155,6 +155,20 @@ impl OpenRoot {
         Ok(super::if_found(replace())?.unwrap_or(false))
     }
 
+    /// Durably gives the file `key` these `bytes`, in one step.
+    pub fn replace(&self, key: &str, bytes: Vec<u8>) -> io::Result<()> {
+        self.prepare(key)?.write(&bytes.into(), true)
+    }
+
+    /// Durably moves the folder `from` to `to`, or `exchanges` the two. False if the file system cannot do that.
+    pub fn rename_folder(&self, from: &str, to: &str, exchanges: bool) -> io::Result<bool> {
+        let (source, target) = (self.find(from)?, self.find(to)?);
+        if !exchanges {
+            return source.move_to(&target, true).map(|()| true);
+        }
+        Ok(source.exchange_with(&target)? && target.sync_name().map(|()| true)?)
+    }
+
     /// Durably moves the file `from` to `to`.
     pub fn rename(&self, from: &str, to: &str, options: &RenameOptions) -> io::Result<()> {
         let (source, replace) =

@@ -3,6 +3,7 @@
 mod netcdf;
 mod overwrite;
 mod progress;
+mod renames;
 mod run;
 mod summary;
 mod trace;

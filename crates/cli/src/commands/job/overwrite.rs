@@ -22,10 +22,11 @@ use gridshift_cluster::Submission;
 use gridshift_formats::metadata_format;
 use gridshift_storage::{Error, Location, OsStores, StoreProvider, is_bookkeeping};
 use rustix::{
-    fs::{Access, CWD, RenameFlags, access, renameat_with},
+    fs::{Access, access},
     io::Errno,
 };
 
+use super::renames::{Renamer, location_of};
 use crate::{
     commands::results::{delete, destination},
     output::UsageError,
@@ -50,7 +51,7 @@ pub struct Overwrite {
 impl Overwrite {
     /// Refuses a DEST that holds anything but a Gridshift result, and tidies up after an earlier
     /// overwrite that was killed.
-    pub async fn begin(submission: &Submission) -> Result<Self> {
+    pub async fn begin(submission: &Submission, renamer: Renamer<'_>) -> Result<Self> {
         // A link to a result stays a link.
         let dest = OsStores.resolve_links(&submission.dest).await?;
         if dest.is_repository() || submission.dest.is_repository() {
@@ -66,9 +67,9 @@ impl Overwrite {
         if let Some(dest) = this.dest.as_path() {
             let previous = beside(dest, "previous");
             if previous.exists() && !dest.exists() {
-                fs::rename(&previous, dest)?;
+                renamer.rename(&previous, dest).await?;
             }
-            discard(&location_of(&previous)?).await?;
+            discard(&location_of(&previous)?, renamer).await?;
         } else {
             // The nodes may have credentials that this process lacks.
             OsStores.check_writable(&this.staging).await?;
@@ -109,7 +110,7 @@ impl Overwrite {
 
     /// Puts the result that `job` has completed in staging in the place of DEST, and deletes the old
     /// one. Returns a warning if something could not be deleted.
-    pub async fn finish(self, job: u64) -> Result<Option<String>> {
+    pub async fn finish(self, job: u64, renamer: Renamer<'_>) -> Result<Option<String>> {
         let Self { dest, staging, .. } = &self;
         let cannot = || format!("cannot move the new result, {staging}, to {dest}");
         // These are no refusals, since the job has run.
@@ -119,11 +120,13 @@ impl Overwrite {
         let claim = staged.claim_of(job).await?.ok_or_else(|| failed(staged.taken()))?;
         if let (Some(new), Some(dest)) = (staging.as_path(), dest.as_path()) {
             keep_closed(new, dest).ok();
-            let old = exchange(new, dest).with_context(cannot)?;
+            let old = exchange(new, dest, renamer)
+                .await
+                .map_err(|error| anyhow!("{}: {error:#}", cannot()))?;
             if let Some(parent) = dest.parent() {
                 File::open(parent)?.sync_all()?;
             }
-            let left = discard(&location_of(&old)?).await.unwrap_or_else(Some);
+            let left = discard(&location_of(&old)?, renamer).await.unwrap_or_else(Some);
             // Exchanging the two again could displace a later result (journal 688).
             return Ok(left.map(|error| match error.downcast_ref() {
                 Some(Error::Occupied { .. } | Error::Altered { .. }) => format!(
@@ -155,7 +158,7 @@ impl Drop for Overwrite {
 
 /// Deletes any result at a `hidden` location, so that no half-deleted result is ever resumed. If its
 /// name is free afterwards but some files could not be removed, returns why.
-pub async fn discard(hidden: &Location) -> Result<Option<anyhow::Error>> {
+pub async fn discard(hidden: &Location, renamer: Renamer<'_>) -> Result<Option<anyhow::Error>> {
     let Some(path) = hidden.as_path() else { return delete(hidden).await.map(|_| None) };
     let cannot = |path: &Path| format!("cannot delete {}", path.display());
     let trash = (1..).map(|number| match number {
@@ -167,7 +170,11 @@ pub async fn discard(hidden: &Location) -> Result<Option<anyhow::Error>> {
     let free = trash.iter().find(|path| !exists(path) || remove_folder(path).is_ok());
     let free = free.with_context(|| cannot(&trash[0]))?;
     check_is_only_a_result(hidden).await?;
-    unless_absent(fs::rename(path, free)).with_context(|| cannot(path))?;
+    if let Err(error) = unless_absent(fs::rename(path, free)) {
+        let nodes =
+            renamer.owner_after(&error).await?.ok_or(error).with_context(|| cannot(path))?;
+        nodes.delete(hidden).await?;
+    }
     trash.retain(exists);
     let removals = trash.iter().map(|path| remove_folder(path).with_context(|| cannot(path)));
     Ok(removals.filter_map(Result::err).collect::<Vec<_>>().pop())
@@ -264,22 +271,18 @@ fn keep_closed(new: &Path, dest: &Path) -> io::Result<()> {
 }
 
 /// Moves `new` to `dest`, and returns where anything that was at `dest` now is.
-fn exchange(new: &Path, dest: &Path) -> io::Result<PathBuf> {
-    match renameat_with(CWD, new, CWD, dest, RenameFlags::EXCHANGE) {
-        Ok(()) => Ok(new.to_owned()),
-        // DEST is absent, or its file system cannot exchange, as NFS cannot. If the process dies
-        // between these two steps, the next overwrite takes the first one back.
-        Err(Errno::NOENT | Errno::INVAL | Errno::NOSYS | Errno::NOTSUP) => {
-            let previous = beside(dest, "previous");
-            unless_absent(fs::rename(dest, &previous))?;
-            if let Err(error) = fs::rename(new, dest) {
-                unless_absent(fs::rename(&previous, dest))?;
-                return Err(error);
-            }
-            Ok(previous)
-        }
-        Err(error) => Err(error.into()),
+async fn exchange(new: &Path, dest: &Path, renamer: Renamer<'_>) -> Result<PathBuf> {
+    if renamer.exchange(new, dest).await? {
+        return Ok(new.to_owned());
     }
+    // If the process dies between these two steps, the next overwrite takes the first one back.
+    let previous = beside(dest, "previous");
+    renamer.rename_any(dest, &previous).await?;
+    if let Err(error) = renamer.rename(new, dest).await {
+        renamer.rename_any(&previous, dest).await?;
+        return Err(error);
+    }
+    Ok(previous)
 }
 
 /// Refuses a `dest` that holds a source. After a kill, nobody could tell whether running the same
@@ -353,10 +356,6 @@ fn list_entries(root: &Path, folder: &Path, entries: &mut Vec<PathBuf>) -> io::R
 fn without_temporary_suffix(path: &str) -> &str {
     let temporary = path.rsplit_once('#').filter(|(_, suffix)| suffix.parse::<u64>().is_ok());
     temporary.map_or(path, |(key, _)| key)
-}
-
-fn location_of(path: &Path) -> Result<Location> {
-    Ok(path.to_str().context("the path is not valid UTF-8")?.parse()?)
 }
 
 fn unless_absent(outcome: io::Result<()>) -> io::Result<()> {

@@ -13,6 +13,7 @@ use super::{
     Nodes, conclude, destination, explain_lost_job, follow,
     netcdf::{NetCdfWriter, is_netcdf},
     overwrite::{Overwrite, discard},
+    renames::Renamer,
     summary::{JobOutput, print_files},
     trace::{self, TraceFile},
 };
@@ -178,6 +179,10 @@ struct Runner {
 }
 
 impl Runner {
+    fn renamer(&self) -> Renamer<'_> {
+        Renamer { cluster: self.args.cluster.as_ref(), client: &self.args.client }
+    }
+
     async fn detach(&self, submission: Submission, cluster: &Location) -> Result<ExitState> {
         let (client, Submitted { job, submission }) =
             self.submit(submission, Vec::new(), cluster).await?;
@@ -204,7 +209,7 @@ impl Runner {
 
     async fn overwrite(&self, submission: Submission) -> Result<ExitState> {
         let dest = submission.dest.to_string();
-        let mut overwrite = Overwrite::begin(&submission).await?;
+        let mut overwrite = Overwrite::begin(&submission, self.renamer()).await?;
         let mut status = loop {
             let staged = Submission { dest: overwrite.staging.clone(), ..submission.clone() };
             let ending = self.run_in_staging(staged, overwrite.replaced()).await;
@@ -218,7 +223,7 @@ impl Runner {
         };
         status.warnings.append(&mut overwrite.warnings);
         if status.state == JobState::Committed {
-            status.warnings.extend(overwrite.finish(status.id.0).await?);
+            status.warnings.extend(overwrite.finish(status.id.0, self.renamer()).await?);
         }
         Ok(conclude(&JobStatus { dest, ..status }, self.output))
     }
@@ -279,7 +284,7 @@ impl Runner {
             if !failure.is_some_and(cannot_resume) {
                 return ending;
             }
-            discard(left).await?;
+            discard(left, self.renamer()).await?;
         }
         self.run(submission, replaced.to_vec()).await
     }

@@ -13,7 +13,9 @@ use std::{
 
 use gridshift_events::Event;
 use gridshift_failure::{Failure, FailureKind};
-use gridshift_scheduler::{Crashes, Deadline, Job, JobPlan, JobRecord, Spending, Subscribers};
+use gridshift_scheduler::{
+    Crashes, Deadline, Job, JobPlan, JobRecord, Spending, Subscriber, Subscribers,
+};
 use gridshift_storage::{Claim, Destination, Location, ResultMetadata, WriteMode};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -31,6 +33,7 @@ use crate::{
         },
     },
     election::StoreAccess,
+    protocol::Account,
 };
 
 /// A submission, with who has made it.
@@ -40,12 +43,28 @@ pub(super) struct SubmitRequest {
     pub caller: Caller,
     pub token: CallToken,
     /// The account that the client says it has.
-    pub uid: Option<u32>,
+    pub account: Option<Account>,
     pub submission: Submission,
     /// What the client will remove or replace.
     pub replaced: Vec<Location>,
     /// Whether this update stands for a plain run, whose DEST holds the values of an earlier release.
     pub is_rerun: bool,
+}
+
+impl SubmitRequest {
+    fn uid(&self) -> Option<u32> {
+        self.account.as_ref().map(|account| account.uid)
+    }
+
+    fn passes(&self) -> Vec<u64> {
+        self.account.iter().flat_map(|account| account.passes.clone()).collect()
+    }
+
+    /// Who wants the job.
+    fn subscriber(&self) -> Subscriber {
+        let user = self.caller.user().or(self.submission.user.as_deref()).unwrap_or(OPERATOR);
+        Subscriber { user: user.to_owned(), token_hash: self.token.hash(), uid: self.uid() }
+    }
 }
 
 /// A submission that the policy allows.
@@ -173,7 +192,7 @@ impl Acceptor {
         let (context, AuthorizedSubmission { request, policy, .. }) = (&self.context, authorized);
         let caller = &request.caller;
         let access = policy.read_access(caller, context.scope.host().stores()).await?;
-        let requester = policy.requester(caller, request.uid);
+        let requester = policy.requester(caller, request.uid(), Some(request.passes()));
         results::check_may_repeat(requester.clone(), &authorized.real_dest).await?;
         let asker = (caller, access, requester);
         let submission = (&request.submission, request.is_rerun);
@@ -196,7 +215,9 @@ impl Acceptor {
         let PlannedJob { plan, metadata, request_hash: hash, also_read } = planned;
         let has_untrusted_input = authorized.has_untrusted_input();
         let AuthorizedSubmission { request, received_at, real_dest, policy } = authorized;
-        let SubmitRequest { id, caller, token, uid, submission, replaced, .. } = request;
+        let (subscriber, passes) = (request.subscriber(), request.passes());
+        let Subscriber { user, token_hash, uid } = subscriber.clone();
+        let SubmitRequest { id, caller, submission, replaced, .. } = request;
         let account = policy.grant_for(&caller, &real_dest).map(|granted| (granted.clone(), uid));
         let (context, mode) = (&self.context, submission.mode);
         let plan = decode_plan(&plan, &submission, context.scope.host().stores())?;
@@ -206,10 +227,6 @@ impl Acceptor {
             let problem = "--sink writes nothing, and a later stage of this plan reads what an earlier one writes";
             return Err(Error::refused(FailureKind::InvalidRequest, problem));
         }
-        let user = match &caller {
-            Caller::User(user) => user.clone(),
-            Caller::Operator => submission.user.clone().unwrap_or_else(|| OPERATOR.to_owned()),
-        };
         if !submission.sink {
             let stores = context.scope.host().stores();
             inputs::check_outside_sources(&submission, &real_dest, stores).await?;
@@ -217,10 +234,12 @@ impl Acceptor {
         }
         let dest = context.destination(&submission.dest)?.claiming_for(&user);
         let metadata = results::metadata_for(&dest, &real_dest, &submission, metadata).await?;
-        let admit_user = || results::admit_user(context, &dest, (hash, mode), account.as_ref());
+        let admit_user = || {
+            results::admit_user(context, &dest, (hash, mode), account.as_ref(), (&user, &passes))
+        };
         if !submission.sink
             && let request = (request_hash.as_str(), mode, &*plan, &metadata)
-            && let Some(job) = self.join(&dest, &real_dest, request, id, &user).await?
+            && let Some(job) = self.join(&dest, &real_dest, request, id, &subscriber).await?
         {
             admit_user().await?;
             return Ok(Prepared::Joined(job));
@@ -244,8 +263,13 @@ impl Acceptor {
             context.scope.host().check_shared(checked).await?;
             context.scope.host().stores().check_writable(checked).await?;
             results::check_folder_owner(&real_dest, account.as_ref()).await?;
-            if caller == Caller::Operator && mode == WriteMode::Recompute {
-                results::close_if_anothers(&dest, &real_dest, &user).await?;
+            if mode != WriteMode::Resume && real_dest.as_path().is_some() {
+                dest.check_can_update().await?;
+                dest.shut_out_repeaters().await?;
+                if caller == Caller::Operator {
+                    let (job, dest) = ((&*user, mode, &*plan), (&dest, &real_dest));
+                    results::close_if_anothers(context, &policy, job, dest).await?;
+                }
             }
             let claiming = async {
                 Ok((admit_user().await?, self.claim(&dest, (hash, mode), &metadata, id).await?))
@@ -269,7 +293,8 @@ impl Acceptor {
             id,
             place: context.scheduler.read(|scheduler| scheduler.jobs().place_for(&user)).flatten(),
             user,
-            token_hash: token.hash(),
+            token_hash,
+            uid,
             has_untrusted_input,
             submission,
             request_hash,
@@ -354,7 +379,7 @@ impl Acceptor {
         real_dest: &Location,
         (request_hash, mode, plan, metadata): (&str, WriteMode, &JobPlan, &ResultMetadata),
         submission: JobId,
-        user: &str,
+        subscriber: &Subscriber,
     ) -> Result<Option<JobId>, Error> {
         let scheduler = &self.context.scheduler;
         let identical = scheduler.read(|scheduler| {
@@ -365,7 +390,7 @@ impl Acceptor {
                     && record.request_hash == request_hash
                     && record.submission.mode == mode
                     // Only its user vouches for a function's version.
-                    && (record.user == user || !record.submission.request.has_functions())
+                    && (record.user == subscriber.user || !record.submission.request.has_functions())
             });
             identical
                 .filter_map(|job| Some((job.id(), job.record().claim?, job.plan().clone())))
@@ -385,7 +410,9 @@ impl Acceptor {
             }
             dest.check_labels(claim, metadata, gridshift_formats::metadata_format()).await?;
             let joined = scheduler.update(|scheduler, _| {
-                scheduler.active_job_mut(id).map(|job| job.subscribers_mut().join(submission, user))
+                scheduler
+                    .active_job_mut(id)
+                    .map(|job| job.subscribers_mut().join(submission, subscriber.clone()))
             });
             if joined.flatten().is_some() {
                 self.context.clone().save_record(id).await;

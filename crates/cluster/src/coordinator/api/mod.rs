@@ -109,10 +109,17 @@ impl ClientApi {
         let handling = async {
             scheduler.ready().await;
             match request {
-                ClientRequest::Submit(id, submission, uid, replaced) => {
+                ClientRequest::Submit(id, submission, account, replaced) => {
                     let (submission, is_rerun) = (*submission, false);
-                    let request =
-                        SubmitRequest { id, caller, token, uid, submission, replaced, is_rerun };
+                    let request = SubmitRequest {
+                        id,
+                        caller,
+                        token,
+                        account,
+                        submission,
+                        replaced,
+                        is_rerun,
+                    };
                     Ok(self.submissions.submit(request).await)
                 }
                 ClientRequest::Change(id, dest, change) => {

@@ -7,7 +7,8 @@ use std::{
 
 use gridshift_events::Event;
 use gridshift_failure::FailureKind;
-use gridshift_formats::Repository;
+use gridshift_formats::{InputSearch, Repository};
+use gridshift_scheduler::JobPlan;
 use gridshift_storage::{
     Deletion, Destination, Error as StoreError, Location, Reader, Requester, ResultMetadata,
     WriteMode,
@@ -31,21 +32,12 @@ pub(super) async fn change(
     change: ResultChange,
     quota: Quota,
 ) -> Result<ClientResponse, Error> {
-    let result = context.destination(&dest.clone().confined())?;
-    let first_seen = result.claim_id().await?;
-    let owner = result.owner().await?;
-    if let Some(owner) = owner.as_deref().filter(|owner| !caller.may_act_for(owner)) {
-        let refusal = format!("{dest} is {owner}'s, and only they may delete or share it");
-        return Err(Error::refused(FailureKind::AccessDenied, refusal));
-    }
-    if owner.is_none() && policy.is_shared(caller, &dest) && result.is_claimed().await? {
-        let refusal = format!(
-            "{dest} records no owner, and other users may write there too\n  \
-             Ask the operator to delete or share it."
-        );
-        return Err(Error::refused(FailureKind::AccessDenied, refusal));
-    }
+    let (result, first_seen, owner) = own_result(context, (caller, policy), &dest).await?;
     match change {
+        ResultChange::Rename { claim, to, exchanges } => {
+            let renaming = rename(context, (caller, policy), (&dest, claim), to, exchanges);
+            renaming.await.map(ClientResponse::Renamed)
+        }
         ResultChange::Share(claim, readers, uid) => {
             // The operator's own result has no other user than the nodes' account.
             let is_operators = owner.as_deref() == Some(crate::auth::OPERATOR);
@@ -67,6 +59,55 @@ pub(super) async fn change(
             Ok(ClientResponse::Deleted(deletion))
         }
     }
+}
+
+/// The result at `dest` with the id of its claim and its owner, unless `caller` may not change it.
+async fn own_result(
+    context: &CoordinatorContext,
+    (caller, policy): (&Caller, &Policy),
+    dest: &Location,
+) -> Result<(Destination, Option<u64>, Option<String>), Error> {
+    let result = context.destination(&dest.clone().confined())?;
+    let first_seen = result.claim_id().await?;
+    let owner = result.owner().await?;
+    if let Some(owner) = owner.as_deref().filter(|owner| !caller.may_act_for(owner)) {
+        let refusal = format!("{dest} is {owner}'s, and only they may delete or share it");
+        return Err(Error::refused(FailureKind::AccessDenied, refusal));
+    }
+    if owner.is_none() && policy.is_shared(caller, dest) && result.is_claimed().await? {
+        let refusal = format!(
+            "{dest} records no owner, and other users may write there too\n  \
+             Ask the operator to delete or share it."
+        );
+        return Err(Error::refused(FailureKind::AccessDenied, refusal));
+    }
+    Ok((result, first_seen, owner))
+}
+
+/// See [`crate::Client::rename`].
+async fn rename(
+    context: &CoordinatorContext,
+    (caller, policy): (&Caller, &Policy),
+    (dest, claim): (&Location, u64),
+    to: String,
+    exchanges: bool,
+) -> Result<bool, Error> {
+    let hides = |hidden: &str, name: &str| {
+        ["new", "previous"].iter().any(|purpose| hidden == format!(".{name}.gridshift-{purpose}"))
+    };
+    let names = dest.split_name().filter(|(_, name)| hides(name, &to) || hides(&to, name));
+    let Some((parent, name)) = names.filter(|_| !matches!(&*to, "" | "." | "..")) else {
+        let refusal = format!("no overwrite gives {dest} that name");
+        return Err(Error::refused(FailureKind::InvalidRequest, refusal));
+    };
+    let target =
+        policy.permit_write(caller, &parent.join(&to), context.scope.host().stores()).await?;
+    let (_, standing, _) = own_result(context, (caller, policy), &target).await?;
+    if standing.is_some() != exchanges && standing != Some(claim) {
+        return Ok(false);
+    }
+    let parent = context.destination(&parent.confined())?;
+    Ok(parent.rename_result((name.to_owned(), claim), (to, standing)).await?)
 }
 
 /// Goes on if this node stops coordinating: a deletion that is dropped stays half done.
@@ -175,12 +216,13 @@ fn on_file_system(account: Option<&(Location, Option<u32>)>) -> Option<(PathBuf,
 
 /// Lets a user into a `dest` that is free for the request, and closes a new one to others. `account`
 /// is the granted folder that holds it, and the user's id. Returns the inode number that the job's claim
-/// must have.
+/// must have. The `user` who repeats another's request reads only those values, unless `passes` show more.
 pub(super) async fn admit_user(
     context: &CoordinatorContext,
     dest: &Destination,
     (request_hash, mode): (u128, WriteMode),
     account: Option<&(Location, Option<u32>)>,
+    (user, passes): (&str, &[u64]),
 ) -> Result<Option<u64>, Error> {
     let Some((granted, uid)) = on_file_system(account) else { return Ok(None) };
     let location = dest.location();
@@ -190,6 +232,13 @@ pub(super) async fn admit_user(
         dest.check_can_update().await?;
     }
     if dest.is_claimed().await? {
+        if let Some(uid) = uid
+            && dest.owner().await?.is_some_and(|owner| owner != user)
+        {
+            dest.admit_repeater(uid, passes.to_vec()).await?;
+            return on_folder(location, move |folder| acl::inode_of(folder, &granted, Some(uid)))
+                .await;
+        }
         let admit = if mode == WriteMode::Recompute { acl::reset_readers } else { acl::add_reader };
         return on_folder(location, move |folder| admit(folder, &granted, uid)).await;
     }
@@ -224,18 +273,22 @@ pub(super) async fn check_may_repeat(
     Ok(on_folder(dest, move |_| Ok(requester.check(&checked))).await??)
 }
 
-/// Shuts out the readers of a result that the operator, under the name `user`, overwrites in place.
+/// Shuts out the readers of another's result, which the operator changes in place under the name `user`.
+/// They stay for an update from sources that its owner may read, who could have made it too.
 pub(super) async fn close_if_anothers(
-    dest: &Destination,
-    real_dest: &Location,
-    user: &str,
+    context: &CoordinatorContext,
+    policy: &Policy,
+    (user, mode, plan): (&str, WriteMode, &JobPlan),
+    (dest, real_dest): (&Destination, &Location),
 ) -> Result<(), Error> {
-    let is_anothers = |owner: String| owner != user && owner != crate::auth::OPERATOR;
-    if real_dest.as_path().is_some() {
-        dest.check_can_update().await?;
-        if dest.owner().await?.is_some_and(is_anothers) {
-            on_folder(real_dest, acl::reset_readers_for_operator).await?;
-        }
+    let is_anothers = |owner: &String| owner != user && owner != crate::auth::OPERATOR;
+    let Some(owner) = dest.owner().await?.filter(is_anothers) else { return Ok(()) };
+    let may_read = |input: &Location| policy.readable_by(&owner).any(|it| input.is_within(it));
+    let (stores, arrays) = (context.scope.host().stores(), plan.arrays_read());
+    if mode == WriteMode::Recompute
+        || InputSearch::find_outside(stores, &arrays, may_read).await?.is_some()
+    {
+        on_folder(real_dest, acl::reset_readers_for_operator).await?;
     }
     Ok(())
 }

@@ -150,7 +150,8 @@ mod tests {
     fn a_job_is_loaded_only_for_a_withdrawal_that_changes_it() {
         let (id, joined, jobs) = (JobId(1), JobId(2), UnloadedJobs::default());
         let mut subscribers = Subscribers::default();
-        subscribers.join(joined, "bo");
+        let bo = gridshift_scheduler::Subscriber { user: "bo".into(), token_hash: None, uid: None };
+        subscribers.join(joined, bo);
         jobs.add(UnloadedJob {
             status: JobStatus { id, user: "ada".into(), ..JobStatus::default() },
             bytes: 0,

@@ -1,15 +1,19 @@
-//! Ends the open jobs whose token has been revoked, or that need a grant which has been withdrawn
-//! (journal 2753).
+//! Ends an open job once all who want it have lost their tokens, or a grant that it needs
+//! (journals 2753 and 3154).
 //!
 //! **Invariant.** Only a tombstone, or a policy that has been read, ends a job. A file that is missing
 //! or unreadable ends none.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use gridshift_failure::{Failure, FailureKind};
 use gridshift_formats::InputSearch;
-use gridshift_scheduler::{EndReason, JobPlan};
-use gridshift_storage::{Location, panics};
+use gridshift_scheduler::{EndReason, JobPlan, Subscriber};
+use gridshift_storage::{Error as StoreError, Location, panics};
 use tokio::time::{sleep, timeout};
 
 use crate::{Caller, Error, JobId, Policy, Tokens, coordinator::context::CoordinatorContext};
@@ -18,13 +22,14 @@ use crate::{Caller, Error, JobId, Policy, Tokens, coordinator::context::Coordina
 const ACCESS_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A look that takes longer is begun again. It keeps what it has found out.
 const MAX_LOOK_TIME: Duration = Duration::from_mins(1);
+const REVOKED: &str = "revoked the token with which the job was submitted";
 
 /// Compares the open jobs of tokens' holders with the tokens and the policy.
 pub(crate) struct WithdrawalWatch {
     context: Arc<CoordinatorContext>,
     policy: Option<Policy>,
-    /// The open jobs that `policy` is known to allow.
-    allowed: BTreeSet<JobId>,
+    /// The open jobs that `policy` is known to allow, each with a subscriber who has that access.
+    allowed: BTreeSet<(JobId, Subscriber)>,
 }
 
 impl WithdrawalWatch {
@@ -46,16 +51,20 @@ impl WithdrawalWatch {
         // The jobs are listed first, so the policy is never older than the one that admitted them.
         let jobs = scheduler.read(|scheduler| {
             let active = scheduler.jobs().iter().filter(|job| !job.is_ending());
-            active.filter_map(|job| Some((job.id(), job.record().token_hash.clone()?))).collect()
+            active.map(|job| (job.id(), job.record().wanted_by())).collect()
         });
-        let jobs: Vec<_> = jobs.unwrap_or_default();
-        self.allowed = &self.allowed & &jobs.iter().map(|&(id, _)| id).collect();
+        let mut jobs: BTreeMap<_, _> = jobs.unwrap_or_default();
+        jobs.retain(|_, all| all.iter().all(|subscriber| subscriber.token_hash.is_some()));
+        self.allowed.retain(|(id, _)| jobs.contains_key(id));
         if jobs.is_empty() {
             return Ok(());
         }
         let revoked = Tokens::of(&store.location)?.revoked().await?;
-        for (id, _) in jobs.iter().filter(|(_, hash)| revoked.contains(hash)) {
-            self.end(*id, "revoked the token with which the job was submitted");
+        let is_revoked = |subscriber: &Subscriber| {
+            subscriber.token_hash.as_ref().is_some_and(|hash| revoked.contains(hash))
+        };
+        for (id, all) in jobs.extract_if(.., |_, all| all.iter().all(is_revoked)) {
+            self.end(id, &all, REVOKED);
         }
         let Some(policy) = Policy::load_if_present(&*store.objects, &store.location).await? else {
             return Ok(());
@@ -63,53 +72,108 @@ impl WithdrawalWatch {
         if self.policy.replace(policy.clone()).as_ref() != Some(&policy) {
             self.allowed.clear();
         }
-        for (id, _) in jobs {
-            if self.allowed.contains(&id) {
-                continue;
-            }
-            match self.lacking_grant(&policy, id).await {
-                Ok(Some(grant)) => self.end(id, &format!("withdrawn the right to {grant}")),
-                Ok(None) => drop(self.allowed.insert(id)),
+        for (id, all) in jobs {
+            match self.loss(&policy, id, &all, is_revoked).await {
+                Ok(Some(deed)) => self.end(id, &all, &deed),
+                Ok(None) => {}
                 Err(error) => tracing::debug!(%error, "cannot tell what job {id} reads"),
             }
         }
         Ok(())
     }
 
-    /// Something that the job `id` does, and that `policy` does not allow.
-    async fn lacking_grant(&self, policy: &Policy, id: JobId) -> Result<Option<String>, Error> {
+    /// What the operator has taken from the last of the job's `subscribers`, if none has access any more.
+    async fn loss(
+        &mut self,
+        policy: &Policy,
+        id: JobId,
+        subscribers: &[Subscriber],
+        is_revoked: impl Fn(&Subscriber) -> bool,
+    ) -> Result<Option<String>, Error> {
+        let is_known =
+            |it: &Subscriber| self.allowed.contains(&(id, it.clone())) && !is_revoked(it);
+        if subscribers.iter().any(is_known) {
+            return Ok(None);
+        }
+        let mut deed = None;
+        for subscriber in subscribers {
+            if is_revoked(subscriber) {
+                deed = Some(REVOKED.to_owned());
+            } else if let Some(grant) = self.lacking_grant(policy, id, subscriber).await? {
+                deed = Some(format!("withdrawn the right to {grant}"));
+            } else {
+                self.allowed.insert((id, subscriber.clone()));
+                return Ok(None);
+            }
+        }
+        Ok(deed)
+    }
+
+    /// Something that the job `id` does, and that `policy` does not allow its `subscriber`.
+    async fn lacking_grant(
+        &self,
+        policy: &Policy,
+        id: JobId,
+        subscriber: &Subscriber,
+    ) -> Result<Option<String>, Error> {
         let job = self.context.scheduler.read(|scheduler| {
             scheduler.jobs().active(id).map(|job| (job.record().clone(), job.plan().clone()))
         });
         let Some((record, plan)) = job.flatten() else { return Ok(None) };
-        let (caller, submission) = (Caller::User(record.user.clone()), &record.submission);
+        let (caller, submission) = (Caller::User(subscriber.user.clone()), &record.submission);
         if policy.permit_functions(&caller, &submission.request).is_err() {
             return Ok(Some("run functions".into()));
         }
-        if policy.grant_for(&caller, &submission.dest).is_none() {
-            return Ok(Some(format!("write to {}", submission.dest)));
+        let dest = record.real_dest.as_ref().unwrap_or(&submission.dest);
+        if policy.grant_for(&caller, dest).is_none() {
+            return Ok(Some(format!("write to {dest}")));
         }
-        let input = self.forbidden_input(policy, &record.user, &plan).await?;
+        let input = self.forbidden_input(policy, subscriber, &plan).await?;
         Ok(input.map(|input| format!("read {input}")))
     }
 
     async fn forbidden_input(
         &self,
         policy: &Policy,
-        user: &str,
+        Subscriber { user, uid, .. }: &Subscriber,
         plan: &JobPlan,
     ) -> Result<Option<Location>, Error> {
-        let own = policy.writable().get(user).into_iter().flatten();
-        let folders: Vec<_> = own.chain(policy.readable()).cloned().collect();
+        // The folders of the inputs that only a grant to write covers, and so may be others' results.
+        let mut folders = BTreeSet::new();
+        let is_allowed = |input: &Location| {
+            if input.as_path().is_some() && !policy.readable().iter().any(|it| input.is_within(it))
+            {
+                folders.extend(input.split_name().map(|(folder, _)| folder));
+            }
+            policy.readable_by(user).any(|folder| input.is_within(folder))
+        };
         let stores = self.context.scope.host().stores();
-        Ok(InputSearch::find_outside(stores, &plan.arrays_read(), &folders).await?)
+        let outside = InputSearch::find_outside(stores, &plan.arrays_read(), is_allowed).await?;
+        let requester = policy.requester(&Caller::User(user.clone()), *uid, None);
+        let Some(requester) = requester.filter(|_| outside.is_none() && !folders.is_empty()) else {
+            return Ok(outside);
+        };
+        let check = move || folders.iter().try_for_each(|folder| requester.check(folder));
+        match self.context.scope.blocking(check).await {
+            Err(StoreError::PrivateResult { result, .. }) => Ok(Some(result)),
+            checked => Ok(checked.map(|()| None)?),
+        }
     }
 
-    fn end(&self, id: JobId, deed: &str) {
+    /// Ends the job `id`, unless another than these `subscribers` has joined it since.
+    fn end(&self, id: JobId, subscribers: &[Subscriber], deed: &str) {
         let message = format!(
             "the operator has {deed}\n  With that access, the same command resumes the job."
         );
         let reason = EndReason::failed(Failure::new(FailureKind::AccessDenied, message));
-        self.context.scheduler.update(|scheduler, _| scheduler.end_job(id, reason));
+        self.context.scheduler.update(|scheduler, _| {
+            if scheduler
+                .jobs()
+                .active(id)
+                .is_some_and(|job| job.record().wanted_by() == subscribers)
+            {
+                scheduler.end_job(id, reason);
+            }
+        });
     }
 }

@@ -4,6 +4,7 @@
 //! __gridshift/claim.json                    the request's hash, and the claim's id
 //! __gridshift/ID/contents.json              what a whole result consists of
 //!                withheld.json              documents that wait for their arrays' chunks
+//!                readers.json               who has repeated its request, and what its readers can show
 //!                generations/1              the job that took generation 1
 //!                generations/1.closed       that job has ended, or if this is not empty, was taken back
 //!                generations/1.checked      it may make its result visible, or if this is empty, has failed
@@ -53,7 +54,7 @@ pub(crate) const TRASH_PREFIX: &str = "trash-";
 pub fn is_bookkeeping(key: &std::path::Path) -> bool {
     const WORDS: &str = "checked checkpoints checksums claim closed contents copy create delete edit earlier \
                          generations guard index intent json kept masks markers new next outline pending probe \
-                         published renamed repeated revisions slots staged staging trash update upload \
+                         published readers renamed repeated revisions slots staged staging trash update upload \
                          withheld zarr";
     let is_own = |word: &str| {
         u64::from_str_radix(word, 16).is_ok() || WORDS.split(' ').any(|own| own == word)
@@ -83,6 +84,10 @@ pub(crate) fn published(id: u64, key: &str) -> String {
 
 pub(crate) fn checkpoints(id: u64) -> Path {
     home(id).join("checkpoints")
+}
+
+pub(crate) fn readers(id: u64) -> Path {
+    home(id).join("readers.json")
 }
 
 pub(crate) fn intermediates(id: u64) -> Path {
