@@ -162,6 +162,7 @@ FUZZ_TARGETS := $(addprefix formats/zarr::read::chunks::fuzz::,blosc chunks shar
 	formats/references::fuzz::chunk_indexes formats/zarr::read::fuzz::metadata formats/zarr::write::fuzz::records \
 	formats/zarr::write::fuzz::revisions formats/repository::fuzz::records shuffle/owner::tile_call::fuzz::responses \
 	$(addprefix shuffle/wire::fuzz::,frames acknowledgements spill control_messages) \
+	$(addprefix shuffle/checkpoint::fuzz::,indexes pieces) \
 	$(addprefix reduce/exchange::fuzz::,compressed_blocks blocks) \
 	$(addprefix cluster/protocol::fuzz::,requests options control_messages manifests)
 fuzz: .tools/bin/cargo-bolero clang

@@ -4,19 +4,29 @@ import base64
 import contextlib
 import json
 import mmap
+import subprocess
+import sys
 import tempfile
+import threading
+import time
 import zlib
 from concurrent.futures import ThreadPoolExecutor
+from http.client import HTTPConnection
+from urllib.parse import urlsplit
 
 import pytest
+import zarr
 
 import gridshift as gs
 from support import gridshift, wait_until
 from support.clients import wire as w
 from support.clients.page import ask
 from support.data.archives import weather, write
+from support.events import log_filter
 from support.faults import BadDisk, Held, Proxy
+from support.half_read import CHUNKS, HalfRead
 from support.multi_user import MEAN, MultiUserCluster
+from support.servers.clouds import WebServer, files_in
 from support.watch import resident_bytes
 
 
@@ -203,22 +213,126 @@ def test_a_chunk_that_crashes_c_code_ends_no_node(new_cluster, tmp_path):
     assert node.poll() is None
 
 
-@pytest.mark.xfail(reason="the status page is plain HTTP", raises=AssertionError)
-def test_a_view_key_is_sent_only_over_tls(new_cluster):
-    assert new_cluster(1).status()["page"].startswith("https://")
+def test_a_users_intermediate_files_are_decoded_in_a_child(new_cluster, tmp_path):
+    env = {"GRIDSHIFT_LOG": log_filter("decoding_in_child")}
+    shared = MultiUserCluster(new_cluster(1, env=env), tmp_path)
+    shared.run("ada", shared.era, shared.ada / "mean")
+    assert not shared.cluster.events("decoding_in_child")
+
+    months = gs.source(shared.era)["t2m"].groupby("time.month")
+    (months - months.mean()).plan().save(plan := tmp_path / "anomaly.json")
+    shared.run("ada", shared.era, shared.ada / "anomaly", f"--plan={plan}")
+    assert shared.cluster.events("decoding_in_child")
 
 
-@pytest.mark.xfail(
-    reason="the kernel's limit counts only private memory", raises=pytest.fail.Exception
-)
-def test_a_functions_shared_memory_counts_against_its_limit(new_cluster, tmp_path):
+def test_a_result_from_the_operators_checkpoints_in_a_bucket_is_not_cached(
+    new_cluster, s3, tmp_path
+):
+    job, dest = HalfRead(tmp_path), f"{s3.bucket()}/out"
+    env = s3.env | HalfRead.env | {"GRIDSHIFT_LOG": log_filter("shard_restored")}
+    cluster = new_cluster(1, "--cache=1GiB", env=env)
+    with job.held():
+        submitted = cluster.submit(job.source, dest, *job.request)
+        wait_until(lambda: job.is_past_half(cluster.status(submitted)), "most of the input")
+        cluster.nodes[0].terminate()
+        cluster.nodes[0].wait()
+    cluster.add(1, "--cache=1GiB")
+    cluster.wait(submitted)
+    assert cluster.events("shard_restored")
+
+    def chunks_read(name: str) -> int:
+        return cluster.run(job.source, f"{dest}-{name}", *job.request)["input_chunks"]
+
+    assert chunks_read("again") >= CHUNKS
+    assert chunks_read("cached") == 0
+
+
+@pytest.mark.parametrize("is_open", [False, True])
+def test_another_machine_gets_no_page_that_would_send_its_key(new_cluster, is_open):
+    page = urlsplit(new_cluster(1, *["--open-page"] * is_open).status()["page"])
+
+    def status_of(path: str) -> int:
+        elsewhere = HTTPConnection(page.netloc, source_address=("127.0.0.2", 0))
+        with contextlib.closing(elsewhere):
+            elsewhere.request("GET", path, headers={"Authorization": f"Bearer {page.fragment}"})
+            return elsewhere.getresponse().status
+
+    assert {status_of(path) for path in ("/", "/page.js", "/status")} == {200 if is_open else 403}
+    assert status_of("/metrics") == 200
+    assert ask(page.geturl(), "/status")
+
+
+@pytest.mark.parametrize("place", ["shared memory", "subprocesses"])
+def test_all_of_a_functions_memory_counts_against_its_limit(new_cluster, tmp_path, place):
     def greedy(values, axis):
-        with mmap.mmap(-1, 600 << 20) as memory:
+        if place == "shared memory":
+            memory = mmap.mmap(-1, 400 << 20)
             for page in range(0, len(memory), mmap.PAGESIZE):
                 memory[page] = 1
-        return values.max(axis)
+        else:
+            holder = "import time; held = b'1' * (150 << 20); time.sleep(100)"
+            for _ in range(3):
+                subprocess.Popen([sys.executable, "-c", holder])
+        time.sleep(100)
 
     t2m = gs.source("synth://?years=2019&grid=2x2")["t2m"]
-    hottest = t2m.reduce(gs.function(greedy, memory="300MiB", dtype="float32"), "time")
-    with pytest.raises(gs.GridshiftError, match="300 MiB"):
-        hottest.to_zarr(tmp_path / "out", cluster=new_cluster(1, "--memory=1GiB").location)
+    limited = gs.function(greedy, memory="300MiB", dtype="float32", timeout=40, per_cell=True)
+    with pytest.raises(gs.GridshiftError, match=r"(?s)its subprocesses.*300 MiB"):
+        t2m.reduce(limited, "time").to_zarr(
+            tmp_path / "out", cluster=new_cluster(1, "--memory=1GiB", "--threads=1").location
+        )
+
+
+def test_a_new_coordinator_counts_the_attachments_that_a_user_has_sent(new_cluster, tmp_path):
+    shared, job = MultiUserCluster(new_cluster(1), tmp_path), "1" * 16
+
+    def attach(user: str, contents: str) -> bytes:
+        with shared.channel(user) as channel:
+            return channel.submit(w.ATTACH + w.text(job) + w.text(contents))
+
+    assert attach("ada", "first") == w.DONE
+    for number in range(8191):
+        (shared.folder / f"references/{job}/attachments/{number}").touch()
+    shared.cluster.nodes[0].kill()
+    shared.cluster.nodes[0].wait()
+    shared.cluster.add(1)
+
+    assert b"4 GiB" in attach("ada", "second")
+    assert attach("bo", "second") == w.DONE
+
+
+def test_a_request_is_planned_though_many_users_sources_hang(new_cluster, tmp_path):
+    shared = MultiUserCluster(new_cluster(1, "--memory=2GiB"), tmp_path)
+    zarr.consolidate_metadata(shared.era)
+    waiting, may_go_on = set(), threading.Event()
+
+    def respond(request):
+        if "/hanging" in request.path:
+            waiting.add(request.path.split("/")[1])
+            may_go_on.wait()
+        return files_in(shared.data)(request)
+
+    with WebServer(respond) as server, ThreadPoolExecutor(8) as pool, contextlib.ExitStack() as end:
+        end.callback(may_go_on.set)
+        gridshift("allow", shared.folder, f"--read={server.origin}")
+        for user in (f"hanging{number}" for number in range(8)):
+            shared.tokens[user] = gridshift("token", "create", shared.folder, user)["token"]
+            gridshift("allow", shared.folder, f"--user={user}", f"--write={shared.bo}")
+        hanging = [
+            pool.submit(shared.run, user, f"{server.origin}/{user}", shared.bo / user, status=None)
+            for user in shared.tokens
+            if user.startswith("hanging")
+        ]
+        wait_until(lambda: len(waiting) == 8, "all planners to wait")
+        shared.run("ada", f"{server.origin}/era.zarr", shared.ada / "out", *MEAN, "--detach")
+        assert not any(request.done() for request in hanging)
+
+
+@pytest.mark.xfail(reason="the nodes resolve links with their own rights", raises=AssertionError)
+def test_a_path_through_a_closed_folder_tells_nothing_about_it(new_cluster, tmp_path):
+    shared = MultiUserCluster(new_cluster(1), tmp_path)
+    (shared.vault / "link").symlink_to(shared.data)
+    with shared.channel("ada") as channel:
+        sources = (shared.vault / name / "era.zarr" for name in ("link", "absent"))
+        replies = [channel.submit(w.submission(source, shared.ada / "out")) for source in sources]
+    assert replies[0][:2] == replies[1][:2]

@@ -51,7 +51,7 @@ impl Service for Sink {
     }
 
     /// The page's connection is plain TCP, which makes it the yardstick.
-    async fn serve_http(&self, link: Box<dyn Stream>) {
+    async fn serve_http(&self, link: Box<dyn Stream>, _: bool) {
         self.serve_frames(link).await;
     }
 }

@@ -22,7 +22,8 @@ OK, OUT_OF_RANGE, UNIMPLEMENTED, UNAUTHENTICATED = 0, 11, 12, 16
 
 # The first byte of a message says what it is, and the second which client request.
 PROBE, SUBMIT, STATUS, SHUT_DOWN = b"\x00", b"\x0d\x00", b"\x0d\x03", b"\x0d\x04"
-PENDING, ACCEPTED = b"\x01\x00", b"\x01\x01"
+ATTACH = b"\x0d\x0a"
+PENDING, ACCEPTED, DONE = b"\x01\x00", b"\x01\x01", b"\x01\x04"
 MEAN = {"name": "mean"}
 
 

@@ -51,6 +51,10 @@ pub struct NodeArgs {
     /// Serve jobs in order of arrival [default: short jobs first, with a fair share for each user]
     #[arg(long)]
     pub first_come_first_served: bool,
+    /// Serve the status page, which has no TLS, to other machines [default: only to the
+    /// coordinator's own]
+    #[arg(long)]
+    pub open_page: bool,
 }
 
 fn memory_budget(text: &str) -> Result<ByteSize, String> {
@@ -80,6 +84,7 @@ impl NodeArgs {
             listen: self.listen.unwrap_or(default.listen),
             advertise: self.advertise.clone(),
             is_private: false,
+            has_open_page: self.open_page,
             peer_timeout: self.silence.unwrap_or(default.peer_timeout),
             sharing: Sharing {
                 queueing: if self.first_come_first_served {
@@ -113,6 +118,7 @@ impl NodeArgs {
         .filter_map(|(name, value)| Some([format!("--{name}"), value?]))
         .flatten()
         .chain(self.first_come_first_served.then(|| "--first-come-first-served".to_owned()))
+        .chain(self.open_page.then(|| "--open-page".to_owned()))
         .collect()
     }
 }
@@ -140,6 +146,7 @@ impl From<&NodeOptions> for NodeArgs {
             cache: Some(ByteSize(options.sharing.cache_bytes)),
             settle_time: Some(options.sharing.settle_time),
             first_come_first_served: options.sharing.queueing == Queueing::Arrival,
+            open_page: options.has_open_page,
         }
     }
 }

@@ -37,9 +37,10 @@ const ASSETS: [(&str, &str, &str); 8] = [
 
 type Response = http::Response<Full<Bytes>>;
 
-pub(super) async fn serve(dashboard: &Dashboard, link: Box<dyn Stream>) {
+/// Without `takes_keys`, only the totals of the metrics are served.
+pub(super) async fn serve(dashboard: &Dashboard, link: Box<dyn Stream>, takes_keys: bool) {
     let service = service_fn(|request: http::Request<_>| async {
-        let response = respond(dashboard, &request.into_parts().0).await;
+        let response = respond(dashboard, &request.into_parts().0, takes_keys).await;
         Ok::<_, Infallible>(response.unwrap_or_else(status_only))
     });
     let served = hyper::server::conn::http1::Builder::new()
@@ -53,19 +54,26 @@ pub(super) async fn serve(dashboard: &Dashboard, link: Box<dyn Stream>) {
     }
 }
 
-async fn respond(dashboard: &Dashboard, request: &Parts) -> Result<Response, StatusCode> {
+async fn respond(
+    dashboard: &Dashboard,
+    request: &Parts,
+    takes_keys: bool,
+) -> Result<Response, StatusCode> {
     if request.method != Method::GET {
         return Err(StatusCode::METHOD_NOT_ALLOWED);
     }
     let path = request.uri.path().trim_start_matches('/');
     let (coordinator, history) = (dashboard.node.coordinator(), dashboard.history());
     if path == "metrics" {
-        let viewer = viewer(dashboard, request).await;
+        let viewer = if takes_keys { viewer(dashboard, request).await } else { None };
         let text =
             metrics::text(&dashboard.node.worker_status(), history.as_deref(), viewer.as_ref());
         return Ok(content("text/plain; version=0.0.4; charset=utf-8", text));
     }
     let Some(coordinator) = coordinator else { return redirect_to_coordinator(dashboard) };
+    if !takes_keys {
+        return Ok(advise_tunnel(dashboard.node.address()));
+    }
     if let Some((_, kind, text)) = ASSETS.iter().find(|(name, ..)| *name == path) {
         return Ok(content(kind, *text));
     }
@@ -113,6 +121,18 @@ fn redirect_to_coordinator(dashboard: &Dashboard) -> Result<Response, StatusCode
     let location = location.ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
     response.headers_mut().insert(header::LOCATION, location);
     Ok(response)
+}
+
+fn advise_tunnel(address: &str) -> Response {
+    let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
+    let advice = format!(
+        "The status page has no TLS, so it is served only to its own machine. Run\n\n    \
+         ssh -L 8000:{address} {host}\n\nand put localhost:8000 in the place of {address}. On a \
+         network that they trust, the operator can give the nodes --open-page.\n"
+    );
+    let mut response = content("text/plain; charset=utf-8", advice);
+    *response.status_mut() = StatusCode::FORBIDDEN;
+    response
 }
 
 fn status_only(status: StatusCode) -> Response {

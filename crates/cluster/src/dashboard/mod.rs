@@ -8,7 +8,9 @@
 //! ```
 //!
 //! **Invariant.** A visitor can change nothing, sees no more than `gridshift status` would show the
-//! key's owner, and costs the node a bounded amount. The simulation runs without this module.
+//! key's owner, and costs the node a bounded amount. Unless the operator has opened the page, another
+//! machine gets only the totals, so no browser sends its key over the network.
+//! The simulation runs without this module.
 
 mod history;
 mod http;
@@ -42,6 +44,8 @@ const DASHBOARD_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) struct Dashboard {
     node: Arc<Node>,
     keys: ViewKeys,
+    /// See [`NodeOptions::has_open_page`](crate::NodeOptions::has_open_page).
+    is_open: bool,
     /// `None` unless this node is the coordinator.
     history: Mutex<Option<Arc<ClusterHistory>>>,
     thumbnail_index: Arc<ThumbnailIndex>,
@@ -49,13 +53,17 @@ pub(crate) struct Dashboard {
 }
 
 impl Dashboard {
-    pub(crate) async fn new(node: Arc<Node>, cluster: &Location) -> Result<Self, Error> {
+    pub(crate) async fn new(
+        node: Arc<Node>,
+        cluster: &Location,
+        is_open: bool,
+    ) -> Result<Self, Error> {
         let keys = ViewKeys::of(cluster).await?;
         let thumbnail_index = Arc::new(ThumbnailIndex::default());
         let index = thumbnail_index.clone();
         node.observe_job_ends(Arc::new(move |output| index.add_ended(output)));
         let (history, thumbnails) = Default::default();
-        Ok(Self { node, keys, history, thumbnail_index, thumbnails })
+        Ok(Self { node, keys, is_open, history, thumbnail_index, thumbnails })
     }
 
     /// The history, if this node is the coordinator. A visitor who comes between the election and the
@@ -103,7 +111,7 @@ impl Service for Dashboard {
         self.node.serve_frames(link).await;
     }
 
-    async fn serve_http(&self, link: Box<dyn Stream>) {
-        http::serve(self, link).await;
+    async fn serve_http(&self, link: Box<dyn Stream>, is_local: bool) {
+        http::serve(self, link, is_local || self.is_open).await;
     }
 }

@@ -81,7 +81,7 @@ pub async fn run_node(
         local_cache: open_local_cache(&options).await,
     };
     let node = Node::new(host.clone(), &cluster, info, resources, peer_timeout, sharing)?;
-    let dashboard = Arc::new(Dashboard::new(node.clone(), &cluster).await?);
+    let dashboard = Arc::new(Dashboard::new(node.clone(), &cluster, options.has_open_page).await?);
     let record_rss = |resident_bytes| node.worker.record_rss(resident_bytes);
     let budgets = node.worker.context().budgets.clone();
     let is_busy = || budgets.memory.used() > 0;

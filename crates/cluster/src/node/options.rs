@@ -43,6 +43,8 @@ pub struct NodeOptions {
     pub sharing: Sharing,
     /// Whether the node belongs to a single `run`, so that no other machine can end its job.
     pub is_private: bool,
+    /// Whether other machines are served the status page, which is plain HTTP.
+    pub has_open_page: bool,
 }
 
 impl NodeOptions {
@@ -81,6 +83,7 @@ impl NodeOptions {
             peer_timeout: Duration::from_secs(4),
             sharing: Sharing::default(),
             is_private: false,
+            has_open_page: false,
         }
     }
 

@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeMap,
     io,
-    net::{IpAddr, SocketAddr},
+    net::{IpAddr, Ipv4Addr, SocketAddr},
     sync::Arc,
     time::Duration,
 };
@@ -223,7 +223,10 @@ impl Connection {
             b'A'..=b'Z' => {
                 let _slot = self.state.http.admit(self.peer, &self.disconnect);
                 self.temporary.lock().take();
-                Ok(timeout(MAX_HTTP_CONNECTION_LIFETIME, service.serve_http(Box::new(tcp))).await?)
+                let own = [tcp.local_addr()?.ip(), Ipv4Addr::LOCALHOST.into()];
+                let is_local = own.map(|ip| ip.to_canonical()).contains(&self.peer.to_canonical());
+                let serving = service.serve_http(Box::new(tcp), is_local);
+                Ok(timeout(MAX_HTTP_CONNECTION_LIFETIME, serving).await?)
             }
             _ => Err(io::Error::other("it speaks neither TLS nor HTTP")),
         }

@@ -72,7 +72,8 @@ pub trait Service: Send + Sync + 'static {
     async fn serve_frames(&self, link: Box<dyn Stream>);
 
     /// Serves a plain HTTP connection, from anyone, for a minute at most. By default, closes it.
-    async fn serve_http(&self, link: Box<dyn Stream>) {
+    /// `is_local` says whether it comes from this machine.
+    async fn serve_http(&self, link: Box<dyn Stream>, _is_local: bool) {
         drop(link);
     }
 }

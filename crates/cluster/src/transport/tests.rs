@@ -49,7 +49,7 @@ impl Service for Echo {
         tokio::io::copy(&mut from, &mut to).await.ok();
     }
 
-    async fn serve_http(&self, mut link: Box<dyn Stream>) {
+    async fn serve_http(&self, mut link: Box<dyn Stream>, _: bool) {
         let mut method = [0; 3];
         if link.read_exact(&mut method).await.is_ok() {
             link.write_all(&method).await.ok();

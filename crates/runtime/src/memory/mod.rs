@@ -12,7 +12,7 @@ mod buffer_pool;
 mod mapping;
 mod pool;
 mod queue;
-mod rss;
+pub(crate) mod rss;
 
 pub use buffer_pool::{Buffer, BufferPool, allow_heap_trimming, size_class};
 pub use pool::{MemoryPool, Reservation, ScratchPool, SubPool};

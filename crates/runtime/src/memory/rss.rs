@@ -49,13 +49,16 @@ struct Rss {
 impl Rss {
     fn now() -> Option<Self> {
         let status = std::fs::read_to_string("/proc/self/status").ok()?;
-        let bytes = |field| {
-            let kib = status.lines().find_map(|line| line.strip_prefix(field))?;
-            Some(kib.split_whitespace().next()?.parse::<u64>().ok()? << 10)
-        };
+        let bytes = |field| field_bytes(&status, field);
         let total_bytes = bytes("VmRSS:")?;
         Some(Self { total_bytes, file_bytes: bytes("RssFile:").unwrap_or(0).min(total_bytes) })
     }
+}
+
+/// The size that the `text` of a file in `/proc` gives after the name `field`.
+pub(crate) fn field_bytes(text: &str, field: &str) -> Option<u64> {
+    let kib = text.lines().find_map(|line| line.strip_prefix(field))?;
+    Some(kib.split_whitespace().next()?.parse::<u64>().ok()? << 10)
 }
 
 /// Takes the program's code out of the RSS. It stays in the page cache, and is mapped again when it runs.

@@ -21,7 +21,7 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
-use super::shared_memory;
+use super::{footprint, shared_memory};
 use crate::{sandbox::crash::read_tail, send_descriptor};
 
 /// The variables that a child inherits. All others may hold secrets.
@@ -140,7 +140,21 @@ impl PythonChild {
             let python = self.python();
             self.start(&python).map_err(|error| ChildError::Start(python, error))?
         };
-        match timeout(deadline, process.exchange(request)).await {
+        let (group, max_bytes) = (process.group, self.spec.memory_bytes + self.spec.shared_bytes);
+        let response = tokio::select! {
+            biased;
+            response = timeout(deadline, process.exchange(request)) => response,
+            bytes = footprint::until_above(group, max_bytes) => {
+                kill_process_group(group, Signal::KILL).ok();
+                let (status, output) = process.end().await;
+                let excess = format!(
+                    "It was stopped at {} MiB, with its shared memory and its subprocesses.\n",
+                    (bytes - self.spec.shared_bytes) >> 20
+                );
+                return Err(ChildError::Crashed(status, output + &excess));
+            }
+        };
+        match response {
             Ok(Some(response)) => {
                 self.process = Some(process);
                 Ok(response)

@@ -10,6 +10,7 @@
 //! process group ends with the node.
 
 mod child;
+mod footprint;
 mod pool;
 mod shared_memory;
 

@@ -20,7 +20,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use super::index::{Checkpoints, Index, blocks_hash};
+use super::index::{Checkpoints, Index, blocks_hash, can_be_forged, checkpoint_claim};
 use crate::{
     Attempt,
     config::Batches,
@@ -41,6 +41,8 @@ pub(crate) struct Catalog {
     versions: watch::Sender<Option<u128>>,
     /// While this is false, DEST is not asked for checkpoints.
     may_exist: AtomicBool,
+    /// Whether this leader, or perhaps an earlier one, has let a checkpoint into the attempt.
+    may_have_served: AtomicBool,
     /// The members that are leaving.
     leaving: Mutex<BTreeMap<NodeId, LastDeliveries>>,
     /// When the attempt's first member began.
@@ -75,6 +77,7 @@ impl Catalog {
         let is_resumed = attempt.resumed_order.is_some();
         Self {
             may_exist: (is_resumed || epoch > 0).into(),
+            may_have_served: (is_resumed || epoch > 0).into(),
             known: Known { may_have_writers: !is_resumed || epoch > 0, ..Known::default() }.into(),
             versions: watch::Sender::default(),
             leaving: Mutex::default(),
@@ -150,10 +153,20 @@ impl Catalog {
             tracing::warn!(%error, "checkpoints cannot be looked up");
         }
         let newest = |shard| known.newest.get(shard).map(|(_, id, saved)| (*id, saved.clone()));
+        let has_any = shards.iter().any(|shard| known.newest.contains_key(shard));
+        self.may_have_served.fetch_or(has_any, Relaxed);
         NewestCheckpoints {
             revision: known.newest.values().map(|&(revision, ..)| revision).max().unwrap_or(0),
             shards: shards.iter().map(newest).collect(),
         }
+    }
+
+    /// Whether the result may rest on a checkpoint that no node has written. It then serves only its own
+    /// DEST, whose chunks a forger could write as well.
+    pub fn may_be_forged(&self) -> bool {
+        can_be_forged(&self.attempt)
+            && checkpoint_claim(&self.attempt).is_some()
+            && self.may_have_served.load(Relaxed)
     }
 
     /// Reads the indexes that are new, and removes the checkpoints that are no shard's newest.

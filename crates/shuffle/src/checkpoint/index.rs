@@ -6,12 +6,14 @@ use gridshift_runtime::Host;
 use gridshift_storage::{CheckpointFolder, Cipher, Claim, RecentSince, Sha256};
 use serde::{Deserialize, Serialize};
 
-use crate::{Attempt, Batching, Compaction, InputOrder, Task, config::Batches, wire::SavedShard};
+use crate::{
+    Attempt, Batching, Compaction, InputOrder, Reuse, Task, config::Batches, wire::SavedShard,
+};
 
 /// Raise this with any change to an index, a tile's saved state, or an exchange's blocks or feedback.
 const CHECKPOINT_FORMAT: u32 = 2;
 /// The number under which an index is encrypted. Pieces count up from 0.
-const INDEX_NUMBER: u32 = u32::MAX;
+pub(super) const INDEX_NUMBER: u32 = u32::MAX;
 
 /// What one member has saved at one time.
 #[derive(Serialize, Deserialize)]
@@ -70,13 +72,26 @@ pub(crate) struct Checkpoints {
 }
 
 impl Checkpoints {
-    /// `None` if the attempt's job has no DEST.
+    /// `None` if the attempt has none.
     pub fn open(host: &dyn Host, attempt: &Attempt) -> Option<Self> {
-        let (claim, task) = (attempt.claim?, &attempt.task);
+        let (claim, task) = (checkpoint_claim(attempt)?, &attempt.task);
         let dest = host.destination(&attempt.dest).ok()?;
         let folder = dest.checkpoints(claim, task.sub_shuffle.index);
         Some(Self { folder, cipher: cipher(claim, task) })
     }
+}
+
+/// Whether neither a secret nor a private folder keeps others from writing the attempt's checkpoints. That
+/// is so for the operator's job in a bucket, which any cluster must be able to resume (journal 3155).
+pub(super) fn can_be_forged(attempt: &Attempt) -> bool {
+    attempt.dest.as_path().is_none() && attempt.claim.is_some_and(|claim| !claim.has_secret())
+}
+
+/// The claim under which `attempt` has checkpoints. Statistics, which serve everybody, have none that
+/// can be forged.
+pub(super) fn checkpoint_claim(attempt: &Attempt) -> Option<Claim> {
+    let is_for_all = matches!(attempt.reuse, Reuse::Precompute(_));
+    attempt.claim.filter(|_| !(is_for_all && can_be_forged(attempt)))
 }
 
 /// The key of the checkpoints of `task`.

@@ -15,9 +15,12 @@
 //! | of other batches or exchange options | its [`Index::blocks_hash`] differs |
 //! | of other versions of the inputs | its [`Index::versions`] differ |
 //!
-//! The seal then counts restored blocks like any others (journal 1340).
+//! The seal then counts restored blocks like any others (journal 1340). Where the key has no secret,
+//! their result is [not cached](Catalog::may_be_forged).
 
 mod catalog;
+#[cfg(test)]
+mod fuzz;
 mod index;
 mod resume;
 mod writes;

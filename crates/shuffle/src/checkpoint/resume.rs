@@ -4,7 +4,7 @@ use bytes::Bytes;
 use gridshift_formats::Source;
 use gridshift_storage::{Claim, Destination, Result};
 
-use super::index::{Index, Layout, cipher};
+use super::index::{Index, Layout, checkpoint_claim, cipher};
 use crate::{Attempt, Gang, Sizing, Task};
 
 /// How many checkpoints' indexes are read. More than one, in case some are damaged.
@@ -70,6 +70,9 @@ impl FoundCheckpoint {
     /// Makes `attempt` read its inputs as the checkpoint's attempt did. Its leader then looks at the
     /// checkpoints, and removes those that do not fit.
     pub fn resume_in(&self, attempt: &mut Attempt) {
+        if checkpoint_claim(attempt).is_none() {
+            return;
+        }
         let layout = self.layout(&attempt.task).unwrap_or_else(|| Layout::of(attempt));
         attempt.recent_since = layout.recent_since.checked_in(attempt.recent_since);
         attempt.resumed_order = Some(layout.order);

@@ -495,7 +495,7 @@ impl LeaderDriver {
 
     /// Completes the cache's entry, if the attempt has one. Returns the bytes that the result takes.
     async fn keep(&self, manifest: &Manifest, versions: &[Version]) -> Option<u64> {
-        let key = self.attempt.reuse.kept_under()?;
+        let key = self.attempt.reuse.kept_under().filter(|_| !self.checkpoints.may_be_forged())?;
         self.worker.cache.keep(key, &self.attempt.task, manifest, versions).await
     }
 }

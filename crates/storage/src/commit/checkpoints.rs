@@ -88,6 +88,13 @@ impl Destination {
     }
 }
 
+impl Claim {
+    /// Whether only nodes know the key of the job's checkpoints.
+    pub fn has_secret(self) -> bool {
+        self.secret != [0; 2]
+    }
+}
+
 impl CheckpointFolder {
     fn folder(&self) -> Path {
         layout::checkpoints(self.claim.id).join(self.sub_shuffle.to_string())
@@ -115,7 +122,7 @@ impl CheckpointFolder {
     /// their [key](Claim::secret) instead, so that the user can remove them (journal 2752).
     pub async fn make_private(&self) -> Result<()> {
         let key = layout::checkpoints(self.claim.id);
-        let make = if self.has_secret() {
+        let make = if self.claim.has_secret() {
             OpenRoot::make_own_folder
         } else {
             OpenRoot::make_private_folder
@@ -169,10 +176,6 @@ impl CheckpointFolder {
         self.write(&self.index(id), stored).await
     }
 
-    fn has_secret(&self) -> bool {
-        self.claim.secret != [0; 2]
-    }
-
     /// What precedes an index of `len` bytes in a user's DEST. It shows that a node has written an index
     /// of that length, so that no node takes memory for a file that the user has made or lengthened.
     fn length_tag(&self, id: u64, len: u64) -> Option<[u8; Cipher::TAG_BYTES]> {
@@ -180,13 +183,13 @@ impl CheckpointFolder {
         let identity: Vec<u8> = identity.into_iter().flat_map(u64::to_le_bytes).collect();
         let mut tag = [0; Cipher::TAG_BYTES];
         Cipher::new(&identity).encrypt((id, 0), &mut tag);
-        self.has_secret().then_some(tag)
+        self.claim.has_secret().then_some(tag)
     }
 
     /// The index of the checkpoint `id`, if it exists.
     pub async fn read_index(&self, id: u64) -> Result<Option<Bytes>> {
         let (client, key, tag_len) = (&self.dest.client, self.index(id), Cipher::TAG_BYTES as u64);
-        if !self.has_secret() {
+        if !self.claim.has_secret() {
             return client.read(&key, MAX_INDEX_BYTES).await;
         }
         let Some(len) = client.len(&key).await? else { return Ok(None) };

@@ -32,14 +32,17 @@ const MAX_WRITES: usize = 8;
 pub(super) struct Attachments {
     context: Arc<CoordinatorContext>,
     writes: Arc<Semaphore>,
-    /// The names of the attachments that this coordinator has stored for each caller's jobs.
+    /// Held while the attachments are listed.
+    listing: Arc<tokio::sync::Mutex<()>>,
+    /// The names of the attachments that are stored for each caller's jobs. A user's are listed when they
+    /// first send one to this coordinator.
     stored: Mutex<BTreeMap<Caller, BTreeSet<(JobId, String)>>>,
 }
 
 impl Attachments {
     pub fn new(context: Arc<CoordinatorContext>) -> Arc<Self> {
         let writes = Arc::new(Semaphore::new(MAX_WRITES));
-        Arc::new(Self { context, writes, stored: Mutex::default() })
+        Arc::new(Self { context, writes, listing: Arc::default(), stored: Mutex::default() })
     }
 
     /// Stores `bytes` for `job`. A slow write goes on if this is dropped, and the next call finds it.
@@ -52,6 +55,7 @@ impl Attachments {
         if bytes.len() as u64 > Attached::MAX_STORED_BYTES {
             return Err(Error::refused(FailureKind::InvalidRequest, "an attachment is too large"));
         }
+        self.recall(&caller).await?;
         let entry = (job, attachment_name(&bytes));
         if self.stored.lock().get(&caller).is_some_and(|stored| stored.contains(&entry)) {
             return Ok(ClientResponse::Done);
@@ -61,7 +65,16 @@ impl Attachments {
         let (this, (done, outcome)) = (self.clone(), oneshot::channel());
         self.context.scope.spawn(async move {
             let key = format!("{}/{}", reference_tables::attachments_key(job), entry.1);
-            let written = this.context.store.write_bytes(&key, bytes).await;
+            let (store, is_first) = (&this.context.store, !this.has_any(&caller, job));
+            let writing = async {
+                if let Some(user) = caller.user().filter(|_| is_first) {
+                    store
+                        .write_bytes(&reference_tables::sender_key(job, user), Bytes::new())
+                        .await?;
+                }
+                store.write_bytes(&key, bytes).await
+            };
+            let written = writing.await;
             if written.is_ok() {
                 this.stored.lock().entry(caller).or_default().insert(entry);
             }
@@ -73,6 +86,30 @@ impl Attachments {
             Ok(Err(error)) => ClientResponse::Unavailable(error.to_string()),
             Err(_) => ClientResponse::Pending,
         })
+    }
+
+    fn has_any(&self, caller: &Caller, job: JobId) -> bool {
+        self.stored.lock().get(caller).is_some_and(|all| all.iter().any(|(of, _)| *of == job))
+    }
+
+    /// Learns what a user has sent to earlier coordinators. A slow listing goes on if this is dropped.
+    async fn recall(self: &Arc<Self>, caller: &Caller) -> Result<(), Error> {
+        let Some(user) = caller.user().map(str::to_owned) else { return Ok(()) };
+        if self.stored.lock().contains_key(caller) {
+            return Ok(());
+        }
+        let alone = self.listing.clone().lock_owned().await;
+        let (this, caller, (done, outcome)) = (self.clone(), caller.clone(), oneshot::channel());
+        self.context.scope.spawn(async move {
+            let mut listed = Ok(());
+            if !this.stored.lock().contains_key(&caller) {
+                let own = reference_tables::attachments_of(&this.context.store, &user).await;
+                listed = own.map(|own| drop(this.stored.lock().insert(caller, own)));
+            }
+            drop(alone);
+            done.send(listed.map_err(|error| error.to_string())).ok();
+        });
+        outcome.await.unwrap_or_else(|_| Err("it is stopping".into())).map_err(Error::Unavailable)
     }
 
     /// At the limit, forgets the jobs that have ended, and refuses a user who is still there.
@@ -107,7 +144,9 @@ impl Attachments {
     ) -> Result<ClientResponse, Error> {
         let forget = || {
             let mut stored = self.stored.lock();
-            stored.entry(caller).or_default().extract_if(.., |(of, _)| *of == job).count()
+            stored
+                .get_mut(&caller)
+                .map_or(0, |own| own.extract_if(.., |(of, _)| *of == job).count())
         };
         if directory.find(job).await?.is_none() && forget() > 0 {
             let context = self.context.clone();

@@ -7,12 +7,16 @@ use std::{
     collections::BTreeMap,
     future::pending,
     sync::{Arc, Weak},
+    time::Duration,
 };
 
 use futures::future::{FutureExt, select_all};
 use gridshift_storage::{Location, StoreId};
 use parking_lot::Mutex;
-use tokio::sync::{OwnedMutexGuard, OwnedSemaphorePermit, Semaphore};
+use tokio::{
+    sync::{OwnedMutexGuard, OwnedSemaphorePermit, Semaphore},
+    time::timeout,
+};
 
 use super::keyed_mutex::KeyedMutex;
 use crate::{
@@ -22,6 +26,8 @@ use crate::{
 
 /// How many submissions of one queue are planned at once.
 const CONCURRENT_SUBMISSIONS: usize = 8;
+/// After waiting so long for other users' submissions, whose sources may hang, a user's is planned beside them.
+const MAX_WAIT_FOR_OTHERS: Duration = Duration::from_secs(10);
 
 /// The stores of the source and of DEST, and whether the caller is the operator.
 type QueueKey = ([Option<StoreId>; 2], bool);
@@ -41,7 +47,7 @@ pub(super) struct PlanningTurn {
     _queue: Arc<PlanningQueue>,
     _user_lock: Option<OwnedMutexGuard<()>>,
     _dest_lock: OwnedMutexGuard<()>,
-    _permit: OwnedSemaphorePermit,
+    _permit: Option<OwnedSemaphorePermit>,
 }
 
 impl PlanningQueues {
@@ -62,12 +68,16 @@ impl PlanningQueues {
                 Caller::Operator => None,
             };
             let dest_lock = dest_lock.await;
-            let permit = queue.permits.clone().acquire_owned().await;
+            let permit = queue.permits.clone().acquire_owned().map(Result::ok);
+            let permit = match caller {
+                Caller::User(_) => timeout(MAX_WAIT_FOR_OTHERS, permit).await.ok().flatten(),
+                Caller::Operator => permit.await,
+            };
             PlanningTurn {
                 _queue: queue,
                 _user_lock: user_lock,
                 _dest_lock: dest_lock,
-                _permit: permit.expect("the semaphore is never closed"),
+                _permit: permit,
             }
         };
         let outages = locations.iter().zip(stores).map(|(location, store)| {

@@ -108,9 +108,10 @@ impl OutageCheck {
             let nodes = nodes.take(STORE_ACCESS_SAMPLE_NODES);
             let nodes: Vec<_> =
                 nodes.chain(waited.take(STORE_ACCESS_SAMPLE_NODES)).cloned().collect();
-            Some((StoreNeeds::of(&job.record().submission), job.plan().store, nodes))
+            let needs = StoreNeeds::of(&job.record().submission);
+            Some((needs, job.plan().store, job.record().has_untrusted_input, nodes))
         });
-        let Some((needs, store, nodes)) = found.flatten() else { return };
+        let Some((needs, store, is_untrusted, nodes)) = found.flatten() else { return };
         let object = needs.input_object(&awaited);
         let is_fetched = object.is_some();
         let needs = needs.into_locations().map(StoreAccess::Read);
@@ -131,6 +132,8 @@ impl OutageCheck {
 
         let (Some(store), CheckStoreAccess(mut probes)) = (store, check) else { return };
         probes.retain(|probe| scope.host().stores().store_id(probe.location()) == Some(store));
+        // A user could make an object of their own hang, and so keep everybody's jobs off those nodes.
+        probes.retain(|probe| !(is_untrusted && matches!(probe, StoreAccess::Fetch(_))));
         let watch = WatchStore { store, probes };
         let silent = asked().filter(|(_, answer)| answer.is_none());
         let calls =

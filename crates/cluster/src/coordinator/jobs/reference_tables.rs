@@ -10,12 +10,12 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt};
 use gridshift_storage::Location;
 use object_store::{ObjectStoreExt, path::Path};
 
 use super::records::job_key;
-use crate::{JobId, coordinator::context::CoordinatorContext, meta_store::MetaStore};
+use crate::{Error, JobId, coordinator::context::CoordinatorContext, meta_store::MetaStore};
 
 const FOLDER: &str = "references";
 /// A table of this age whose job has no record was left by a coordinator that crashed.
@@ -29,6 +29,32 @@ pub(crate) fn folder(context: &CoordinatorContext, job: JobId) -> Location {
 /// The key of the folder for the attachments of `job`.
 pub(crate) fn attachments_key(job: JobId) -> String {
     format!("{FOLDER}/{job}/attachments")
+}
+
+/// The key of an empty file, which says that `user` has sent attachments for `job`.
+pub(crate) fn sender_key(job: JobId, user: &str) -> String {
+    format!("{FOLDER}/{job}/senders/{user}")
+}
+
+/// The jobs for which `user` has sent attachments, each with the name of each of those.
+pub(crate) async fn attachments_of(
+    store: &MetaStore,
+    user: &str,
+) -> Result<BTreeSet<(JobId, String)>, Error> {
+    let listed: Vec<_> = store
+        .objects
+        .list(Some(&FOLDER.into()))
+        .try_collect()
+        .await
+        .map_err(|error| Error::cluster_file(&store.location, FOLDER, &error))?;
+    let keys: BTreeSet<_> = listed.into_iter().map(|file| file.location).collect();
+    let own = keys.iter().filter_map(|key| {
+        let job = key.parts().nth(1)?.as_ref().parse().ok()?;
+        let is_own = key.prefix_matches(&attachments_key(job).into())
+            && keys.contains(&sender_key(job, user).into());
+        Some((job, key.filename()?.to_owned())).filter(|_| is_own)
+    });
+    Ok(own.collect())
 }
 
 fn planned_key(context: &CoordinatorContext, job: JobId) -> String {
