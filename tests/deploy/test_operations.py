@@ -145,7 +145,7 @@ def test_up_on_a_copy_adds_no_node_to_the_original(tmp_path, new_cluster):
     assert "a copy" in gridshift("drain", tmp_path / "copy", node, status=2)["error"]
 
 
-@pytest.mark.parametrize("command", ["run", "node", "precompute"])
+@pytest.mark.parametrize("command", ["run", "node", "precompute", "status", "plan"])
 def test_a_copy_reaches_the_original_by_no_command(tmp_path, new_cluster, command):
     nodes, source = new_cluster(1), "synth://?years=2019&grid=2x2"
     copy = shutil.copytree(nodes.location, tmp_path / "copy", ignore=shutil.ignore_patterns("*#*"))
@@ -153,6 +153,8 @@ def test_a_copy_reaches_the_original_by_no_command(tmp_path, new_cluster, comman
         "run": (source, tmp_path / "out", *MEAN, f"--cluster={copy}"),
         "node": (copy, f"--scratch={tmp_path}"),
         "precompute": (copy, source, *MEAN[:2]),
+        "status": (copy,),
+        "plan": (source, *MEAN, f"--cluster={copy}"),
     }
     with subprocess.Popen([BINARY, command, *words[command]], stderr=subprocess.PIPE) as process:
         wait_until(lambda: process.poll() is not None or nodes.status()["nodes"][1:], "an end")
@@ -257,37 +259,49 @@ def test_drain_names_a_node_that_has_stalled(new_cluster):
     assert f"process {stalled.pid} " in error
 
 
-@pytest.mark.skipif(not can_make_networks(), reason=NEEDS)
-def test_drain_and_doctor_fail_for_a_machine_that_is_cut_off(new_cluster):
-    with Network() as network:
-        nodes, machines = new_cluster(0), [network.add(100) for _ in range(2)]
+@contextlib.contextmanager
+def two_machines(nodes, silence: str):
+    """Starts nodes on m0 and m1. Gives a function for commands, and one that cuts a machine off."""
+    with Network() as network, contextlib.ExitStack() as stack:
+        machines = [network.add(100) for _ in range(2)]
 
         def command(*words, **options):
             return gridshift(*words, wrapper=network.hub.wrapper, **options)
 
-        with contextlib.ExitStack() as stack:
-            for number, machine in enumerate(machines):
-                named = ("unshare", "-u", "sh", "-c", f'hostname m{number} && exec "$@"', "-")
-                options = (
-                    f"--listen={machine.address}:0",
-                    f"--scratch={nodes.scratch}",
-                    "--silence=15s",
-                )
-                node = start("node", nodes.location, *options, wrapper=(*machine.wrapper, *named))
-                stack.enter_context(node)
-                stack.callback(node.kill)
-                wait_until(
-                    lambda n=number: command("status", nodes.location, status=None).get(
-                        "nodes", []
-                    )[n:],
-                    "the node to join",
-                )
-            network.hub.run(f"ip route replace blackhole {machines[1].address}")
-            assert "on m1" in command("drain", nodes.location, "m1", status=1)["error"]
+        def cut_off(number: int):
+            network.hub.run(f"ip route replace blackhole {machines[number].address}")
 
-            network.hub.run(f"ip route replace blackhole {machines[0].address}")
-            doctor = ("doctor", f"--cluster={nodes.location}", "--scratch-budget=16MiB")
-            assert list(findings(command(*doctor, status=1), passed=False)) == ["nodes"]
+        for number, machine in enumerate(machines):
+            named = ("unshare", "-u", "sh", "-c", f'hostname m{number} && exec "$@"', "-")
+            options = (f"--listen={machine.address}:0", f"--scratch={nodes.scratch}", silence)
+            node = start("node", nodes.location, *options, wrapper=(*machine.wrapper, *named))
+            stack.enter_context(node)
+            stack.callback(node.kill)
+            wait_until(
+                lambda n=number: command("status", nodes.location, status=None).get("nodes", [])[
+                    n:
+                ],
+                "the node to join",
+            )
+        yield command, cut_off
+
+
+@pytest.mark.skipif(not can_make_networks(), reason=NEEDS)
+def test_drain_and_doctor_fail_for_a_machine_that_is_cut_off(new_cluster):
+    with two_machines(nodes := new_cluster(0), "--silence=15s") as (command, cut_off):
+        cut_off(1)
+        assert "on m1" in command("drain", nodes.location, "m1", status=1)["error"]
+
+        cut_off(0)
+        doctor = ("doctor", f"--cluster={nodes.location}", "--scratch-budget=16MiB")
+        assert list(findings(command(*doctor, status=1), passed=False)) == ["nodes"]
+
+
+@pytest.mark.skipif(not can_make_networks(), reason=NEEDS)
+def test_down_names_a_machine_that_is_cut_off(new_cluster):
+    with two_machines(nodes := new_cluster(0), "--silence=60s") as (command, cut_off):
+        cut_off(1)
+        assert "on m1" in command("down", nodes.location, "--patience=5s", status=1)["error"]
 
 
 def test_doctor_gives_no_speed_for_absent_chunks(tmp_path):
@@ -316,3 +330,21 @@ def test_down_waits_for_a_takeover_under_a_long_silence(new_cluster):
     pause(nodes.nodes[0].pid)
     assert gridshift("down", nodes.location)["nodes_stopped"] == 1
     assert healthy.poll() is not None
+
+
+@pytest.mark.parametrize("stalls_alone", [True, False], ids=["coordinator", "other"])
+def test_a_node_that_stalls_through_a_down_without_a_coordinator_leaves(new_cluster, stalls_alone):
+    nodes = new_cluster(1)
+    (coordinator,) = nodes.nodes
+    (stalled,) = [coordinator] if stalls_alone else nodes.add(1)
+    pause(stalled.pid)
+    if not stalls_alone:
+        coordinator.kill()
+        coordinator.wait()
+
+    gridshift("down", nodes.location, status=None)
+
+    stalled.send_signal(signal.SIGCONT)
+    wait_until(lambda: stalled.poll() is not None, "the woken node to leave")
+    assert stalled.returncode == 0
+    nodes.add(1)

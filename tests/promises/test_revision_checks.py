@@ -73,3 +73,9 @@ def test_a_check_tells_a_kept_promise_from_a_broken_one(check):
     dest = "out.icechunk" if check is checks.a_repository_shows_whole_results else "out.zarr"
     assert holds(check, how, dest, kept)
     assert not holds(check, how, dest, broken)
+
+
+@pytest.mark.parametrize("has_marker", [False, True])
+def test_only_a_marker_excuses_a_failed_read_of_an_update(has_marker):
+    failed = look(checks.NOTHING) | {"error": "no zstd frame", "has_marker": has_marker}
+    assert holds(checks.each_value_is_old_or_new, "update", "out.zarr", [failed]) == has_marker

@@ -42,7 +42,7 @@ def test_no_setting_changes_the_bytes_of_a_result(factor, tmp_path, new_cluster)
 
 
 def test_an_override_reaches_local_nodes_and_is_shown(tmp_path):
-    """Without quantile bounds, readers send every value."""
+    """It switches quantile bounds off."""
     job = (synthetic("2019..2019", "40x50"), "--by=year", "--reduce=quantile:0.9", "--nodes=2")
     job += ("--chunks=lat=20,lon=25",)
     usual = gridshift("run", job[0], tmp_path / "usual", *job[1:])
@@ -53,7 +53,7 @@ def test_an_override_reaches_local_nodes_and_is_shown(tmp_path):
         "run", job[0], tmp_path / "tuned", *job[1:], env={"GRIDSHIFT_TUNING": override}
     )
     assert override in tuned.stderr
-    assert tuned["bytes_sent"] > usual["bytes_sent"]
+    assert tuned["feedback_bytes"] == 0 < usual["feedback_bytes"]
 
 
 @pytest.mark.parametrize("override", ["no_such_setting=1", "max_batch_inputs=0", "fast"])

@@ -65,11 +65,12 @@ def a_new_result_is_absent_or_final(record: Record) -> Cases:
 
 
 def each_value_is_old_or_new(record: Record) -> Cases:
-    """60, 65. In plain Zarr a reader may be refused meanwhile, but never meets some of each."""
+    """60, 65. In plain Zarr a marker may stop a reader meanwhile. Nobody meets some of each."""
     for look, old, new, words in looks(record, "update", "region", "add"):
         if look["steady"] and not is_repository(look):
             found = look["corners"].items()
-            yield any(found <= result["corners"].items() for result in (old, new)), words
+            is_whole = any(found <= result["corners"].items() for result in (old, new))
+            yield look["has_marker"] if look["error"] else is_whole, words
 
 
 def an_append_is_whole_or_absent(record: Record) -> Cases:

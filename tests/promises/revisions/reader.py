@@ -48,14 +48,23 @@ def open_stock(folder: Path) -> xr.Dataset:
     return xr.open_zarr(repository.readonly_session("main").store, chunks=None, consolidated=False)
 
 
+def has_marker(folder: Path) -> bool:
+    """Whether a chunk has been replaced by the text that says that it is being changed."""
+    for parent, name in versions(folder):
+        with contextlib.suppress(FileNotFoundError), open(f"{parent}/{name}", "rb") as file:
+            if file.read(9) == b"Gridshift":
+                return True
+    return False
+
+
 def look(folder: Path) -> dict:
     """Reads all of DEST. The look is `steady` if no file changed meanwhile."""
     before = versions(folder)
-    seen = {"digests": {}, "corners": {}, "opened": False, "error": None}
+    seen = {"digests": {}, "corners": {}, "opened": False, "error": None, "has_marker": False}
     try:
         dataset = open_stock(folder)
         seen["opened"] = True
         seen |= summary(dataset)
     except Exception as error:  # Record any error that a user's read would raise.
-        seen["error"] = repr(error)
+        seen |= {"error": repr(error), "has_marker": has_marker(folder)}
     return seen | {"steady": versions(folder) == before}

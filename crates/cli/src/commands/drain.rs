@@ -36,7 +36,6 @@ impl DrainCommand {
                 "the cluster has no node {name}\n  `gridshift status {cluster}` lists the nodes."
             )));
         }
-        client.refuse_a_copy().await?;
         let stops = nodes.iter().map(|node| (node, wait_until_stopped(node))).collect();
         let confirmed = try_join_all(nodes.iter().map(|node| client.drain(node))).await?;
         let limit =

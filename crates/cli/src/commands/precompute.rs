@@ -85,7 +85,6 @@ struct DeclarationOutput {
 impl PrecomputeCommand {
     pub async fn execute(self, output: Output) -> Result<ExitState> {
         let client = self.client.connect_for_query(&self.cluster).await?;
-        client.refuse_a_copy().await?;
         let (precomputed, job) = match &self.source {
             Some(source) if !self.drop && !self.list => {
                 let declarations =

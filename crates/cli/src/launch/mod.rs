@@ -11,9 +11,12 @@ mod watch;
 
 use std::num::NonZeroUsize;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use clap::{Args, ValueEnum};
-use futures::StreamExt;
+use futures::{
+    FutureExt, StreamExt,
+    future::{join_all, pending},
+};
 use gridshift_cluster::{Client, Error};
 use gridshift_failure::{Failure, FailureKind};
 use gridshift_storage::{Location, OsStores, StoreProvider};
@@ -125,7 +128,6 @@ impl DownCommand {
                                Nothing was done. If that is you, leave out the token.";
                 bail!(Error::Refused(Failure::new(FailureKind::AccessDenied, problem)));
             }
-            client.refuse_a_copy().await?;
             client.check_version().await?;
         }
         // Delete the launch records first, or a launcher would restart the nodes as they stop.
@@ -157,17 +159,16 @@ impl DownCommand {
             }
             return Ok(0);
         };
-        if status_if_up(&self.cluster).await.is_none() && client.is_deserted().await? {
-            if let Some(address) = client.stalled_coordinator().await {
-                bail!(
-                    "the node at {address} does not answer, and would go on when it wakes\n  \
-                     Run this again then, or end its process."
-                );
-            }
-            // It may have woken just now.
-            if status_if_up(&self.cluster).await.is_none() {
-                return Ok(0);
-            }
+        if status_if_up(&self.cluster).await.is_none()
+            && let Some(stalled) = client.shut_down_deserted().await?
+        {
+            ensure!(
+                stalled.is_empty(),
+                "the node at {} does not answer, and leaves when it wakes\n  \
+                 Until then its process is still there.",
+                stalled.join(" and ")
+            );
+            return Ok(0);
         }
         let mut nodes = client.status().await?.nodes;
         if nodes.is_empty() {
@@ -177,12 +178,16 @@ impl DownCommand {
                 .await
                 .map_or(nodes, |(_, status)| status.nodes);
         }
-        let stops: Vec<_> = nodes.iter().map(|node| (node, wait_until_stopped(node))).collect();
+        let stop_of = async |node| {
+            let (stopped, is_cut_off) = (wait_until_stopped(node), watch::is_cut_off(node).await);
+            (node, if is_cut_off { pending().left_future() } else { stopped.right_future() })
+        };
+        let stops = join_all(nodes.iter().map(stop_of)).await;
         client.shut_down().await?;
         require_stopped(
             stops,
             self.client.patience_or(DEFAULT_STOP_TIMEOUT),
-            "a paused one will when it wakes",
+            "one that is paused or cut off will when it is back",
         )
         .await?;
         Ok(nodes.len())

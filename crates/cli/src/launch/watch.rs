@@ -1,6 +1,6 @@
 //! Polls a cluster until its nodes have started or stopped.
 
-use std::time::Duration;
+use std::{io, time::Duration};
 
 use anyhow::{Result, ensure};
 use futures::future::join_all;
@@ -31,8 +31,7 @@ pub fn wait_until_stopped(node: &NodeStatus) -> impl Future<Output = ()> {
             let alive = if is_local {
                 started.is_some() && start_time(node.pid) == started
             } else {
-                let connected = timeout(PROBE_TIMEOUT, TcpStream::connect(&node.address));
-                matches!(connected.await, Ok(Ok(_)))
+                probe(node).await.is_ok()
             };
             if !alive {
                 return;
@@ -40,6 +39,19 @@ pub fn wait_until_stopped(node: &NodeStatus) -> impl Future<Output = ()> {
             backoff.pause().await;
         }
     }
+}
+
+async fn probe(node: &NodeStatus) -> io::Result<TcpStream> {
+    timeout(PROBE_TIMEOUT, TcpStream::connect(&node.address)).await?
+}
+
+/// Whether the node is on another machine that neither accepts nor refuses a connection, so that
+/// [`wait_until_stopped`] cannot tell when it stops.
+pub async fn is_cut_off(node: &NodeStatus) -> bool {
+    let is_silent = async || {
+        probe(node).await.is_err_and(|error| error.kind() != io::ErrorKind::ConnectionRefused)
+    };
+    node.host != host_name() && is_silent().await && is_silent().await
 }
 
 /// Waits for each node's [`wait_until_stopped`], and fails with the names of those that go on.
@@ -60,14 +72,17 @@ pub async fn require_stopped(
     Ok(())
 }
 
-/// When the process `pid` started, in clock ticks since boot, if it exists and is no zombie. One that
-/// is still exiting counts, since it holds its files and locks until the end.
+/// When the process `pid` started, in clock ticks since boot, if it has not ended. One that is still
+/// exiting counts, since it holds its files and locks until its last thread has gone.
 fn start_time(pid: u32) -> Option<u64> {
     let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
     // The state follows the command's name, which is in parentheses and may contain any character.
-    // The state is field 3 in proc_pid_stat(5), and the start time is field 22.
-    let (_, fields) = stat.rsplit_once(") ").filter(|(_, state)| !state.starts_with(['Z', 'X']))?;
-    fields.split(' ').nth(22 - 3)?.parse().ok()
+    let fields: Vec<_> = stat.rsplit_once(") ")?.1.split(' ').collect();
+    let field = |number_in_proc_pid_stat: usize| fields.get(number_in_proc_pid_stat - 3).copied();
+    // The state is that of the first thread, which may end before the others.
+    let (state, threads, started) = (field(3)?, field(20)?, field(22)?);
+    let has_ended = matches!((state, threads), ("Z" | "X", "0" | "1"));
+    started.parse().ok().filter(|_| !has_ended)
 }
 
 /// The cluster's status, if it answers at the first try.
@@ -105,5 +120,33 @@ impl PollBackoff {
         let pause = (self.waited / 5).clamp(Duration::from_millis(1), Duration::from_millis(500));
         self.waited += pause;
         sleep(pause).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::{Command, Stdio};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_process_runs_until_its_last_thread_has_ended() {
+        let program = "import ctypes, sys, threading\n\
+                       threading.Thread(target=sys.stdin.read).start()\n\
+                       ctypes.CDLL(None).pthread_exit(None)";
+        let mut child =
+            Command::new("python3").args(["-c", program]).stdin(Stdio::piped()).spawn().unwrap();
+        let (pid, mut backoff) = (child.id(), PollBackoff::default());
+        while !std::fs::read_to_string(format!("/proc/{pid}/stat")).unwrap().contains(") Z ") {
+            backoff.pause().await;
+        }
+        let is_running = start_time(pid).is_some();
+
+        child.kill().unwrap();
+        while start_time(pid).is_some() {
+            backoff.pause().await;
+        }
+        assert!(child.try_wait().unwrap().is_some());
+        assert!(is_running);
     }
 }

@@ -38,11 +38,9 @@ impl ClientArgs {
     }
 
     /// Connects to follow a job. By default it retries for long enough to survive a restart of all
-    /// nodes. It refuses a copy of a running cluster.
+    /// nodes.
     pub async fn connect_for_job(&self, cluster: &Location) -> Result<Client> {
-        let client = self.connect(cluster, DEFAULT_JOB_TIMEOUT).await?;
-        Box::pin(client.refuse_a_copy()).await?;
-        Ok(client)
+        self.connect(cluster, DEFAULT_JOB_TIMEOUT).await
     }
 
     /// Gives the `client` of local nodes the patience for following a job.
@@ -50,6 +48,7 @@ impl ClientArgs {
         client.with_patience(self.patience_or(DEFAULT_JOB_TIMEOUT))
     }
 
+    /// It refuses a copy of a running cluster.
     async fn connect(&self, cluster: &Location, default_patience: Duration) -> Result<Client> {
         let (token, patience) = (self.token()?, self.patience_or(default_patience));
         let connecting = async {
@@ -58,7 +57,9 @@ impl ClientArgs {
                 None => Client::connect(cluster, token).await,
             }
         };
-        Ok(within(patience, cluster, connecting).await??.with_patience(patience))
+        let client = within(patience, cluster, connecting).await??.with_patience(patience);
+        Box::pin(client.refuse_a_copy()).await?;
+        Ok(client)
     }
 
     /// The operator's client, if the environment's `token` is meant for another cluster: this one has

@@ -3,7 +3,9 @@
 
 use std::{io::ErrorKind, sync::Arc};
 
+use futures::future::join_all;
 use gridshift_failure::FailureKind;
+use gridshift_runtime::NodeId;
 use gridshift_runtime::Rpc;
 use tokio::time::timeout;
 
@@ -40,10 +42,28 @@ impl Client {
         Err(Error::refused(FailureKind::InvalidRequest, problem))
     }
 
-    /// The address of the lease's holder, if that accepts connections and answers nothing. A kernel
-    /// does so for a process that is stopped or swapped out.
-    pub async fn stalled_coordinator(&self) -> Option<Arc<str>> {
-        let address = self.held_lease().await?.holder.address;
+    /// Records that a cluster without a coordinator is shut down, so that a node leaves if it wakes.
+    /// Returns the nodes that its lease names and that have stalled, or `None` if one has taken over.
+    pub async fn shut_down_deserted(&self) -> Result<Option<Vec<Arc<str>>>, Error> {
+        let newest = self.within_patience(Lease::newest(&self.store)).await?.and_then(Result::ok);
+        if !self.is_deserted().await? {
+            return Ok(None);
+        }
+        let Some(last) = newest.filter(|lease| lease.state != LeaseState::ShutDown) else {
+            return Ok(Some(Vec::new()));
+        };
+        self.within_patience(last.try_shut_down(&self.store, NodeId(self.host.random()))).await?;
+        if !self.is_shut_down().await? {
+            return Ok(None);
+        }
+        let addresses = last.relays.into_iter().chain([last.holder.address]);
+        let stalled = join_all(addresses.map(|address| self.if_stalled(address))).await;
+        Ok(Some(stalled.into_iter().flatten().collect()))
+    }
+
+    /// `address`, if it accepts connections and answers nothing. A kernel does so for a process that
+    /// is stopped or swapped out.
+    async fn if_stalled(&self, address: Arc<str>) -> Option<Arc<str>> {
         timeout(CLIENT_RPC_TIMEOUT, tokio::net::TcpStream::connect(&*address)).await.ok()?.ok()?;
         let status = ClientRequest::Status.call(&*self.host, &address, CLIENT_RPC_TIMEOUT).await;
         status.is_err_and(|error| error.kind() == ErrorKind::TimedOut).then_some(address)

@@ -135,6 +135,14 @@ impl Lease {
         Ok(Self::newest(store).await?.and_then(Result::ok))
     }
 
+    /// Tries to follow this lease with one that says that the cluster was shut down. Its holder has the
+    /// id `nobody`, so that no node takes it for its own.
+    pub async fn try_shut_down(&self, store: &MetaStore, nobody: NodeId) -> Result<(), Error> {
+        let holder = Peer { id: nobody, ..self.holder.clone() };
+        let lease = Self { state: LeaseState::ShutDown, ..Self::new(self.term + 1, &holder) };
+        store.try_create(&lease_key(lease.term), &lease).await.map(drop)
+    }
+
     pub(super) async fn renew(&mut self, store: &MetaStore) -> Result<(), Error> {
         self.renewals += 1;
         store.write(&lease_key(self.term), self).await
