@@ -218,8 +218,11 @@ def test_a_restart_may_count_anew_and_name_a_geographic_system(tmp_path):
     xr.testing.assert_equal(join(tmp_path, files), data.assign_coords(n=("time", [0, 1, 2, 1, 2])))
 
 
-@pytest.mark.xfail(reason="a variable keeps the times of its own files", raises=AssertionError)
 def test_open_mfdataset_pads_a_variable_to_the_times_of_the_others(tmp_path):
     data = weather(8, (2, 2))
     files = write_files(tmp_path, [data, data.rename(t2m="u").isel(time=slice(4, None))]) / "*.nc"
-    assert gridshift.open_mfdataset(files)["u"].sizes["time"] == 8
+    expected = xr.open_mfdataset(str(files), join="outer", compat="no_conflicts")
+    xr.testing.assert_equal(gridshift.open_mfdataset(files)["u"][3:6].compute(), expected["u"][3:6])
+    xr.testing.assert_equal(gridshift.open_mfdataset(files).compute(), expected)
+    with pytest.raises(gridshift.RequestRefused, match="exact"):
+        gridshift.open_mfdataset(files, join="exact")

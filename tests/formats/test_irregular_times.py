@@ -206,15 +206,56 @@ def test_a_missing_file_of_a_forecast_is_noticed(tmp_path):
     assert (forecast.isel(step=slice(7)).sum("step").compute() == 7).all()
 
 
-@pytest.mark.xfail(reason="both operands span the same steps", raises=pytest.fail.Exception)
 def test_a_difference_by_roll_crosses_no_missing_file(tmp_path):
     t2m = gridshift.source(quarters(tmp_path, lambda name: name != "2002-07"))["t2m"]
     with pytest.raises(gridshift.RequestRefused, match='time_gaps="allow"'):
         (t2m - t2m.roll(time=1)).compute()
+    year, backwards = t2m.sel(time="2003"), t2m.sortby("time", ascending=False)
+    for sound in (year - year.roll(time=1), t2m - t2m.roll(lon=1), t2m - backwards):
+        assert (sound.compute() == 0).all()
 
 
-@pytest.mark.xfail(reason="an interpolation is not checked", raises=pytest.fail.Exception)
 def test_an_interpolation_bridges_no_missing_file(tmp_path):
     t2m = gridshift.source(quarters(tmp_path, lambda name: name != "2002-07"))["t2m"]
     with pytest.raises(gridshift.RequestRefused, match='time_gaps="allow"'):
         t2m.interp(time=dates("2002-08", 9)).compute()
+    for method in ("linear", "nearest"):
+        with pytest.raises(gridshift.RequestRefused, match='time_gaps="allow"'):
+            t2m.interp(time=ONES.time[:-1] + 12 * HOUR, method=method).compute()
+    beside = pd.to_datetime(["2002-06-29 12:00", "2002-06-30 00:00", "2002-10-01 12:00"])
+    assert (t2m.interp(time=beside).compute() == 1).all()
+    around = t2m.isel(time=np.r_[0, 1, 9, 600, 601, 609])
+    assert (around.interp(time=["2001-01-05", "2002-11-28"]).compute() == 1).all()
+    allowed = gridshift.source(tmp_path, time_gaps="allow")["t2m"]
+    assert (allowed.interp(time=dates("2002-08", 9)).compute() == 1).all()
+
+
+def test_a_gap_in_a_year_that_is_left_out_is_not_crossed(tmp_path):
+    t2m = gridshift.source(quarters(tmp_path / "a", lambda name: name != "2002-07"))["t2m"]
+    years = t2m.sel(time=t2m.time.dt.year != 2002)
+    assert (years.sum("time").compute() == 730).all()
+    assert (years.groupby("time.year").sum().compute() == 365).all()
+    holed = gridshift.source(quarters(tmp_path / "b", lambda name: "2002" not in name))["t2m"]
+    for short in (t2m.sel(time=t2m.time.dt.month == 8), holed.sortby("time", ascending=False)):
+        with pytest.raises(gridshift.RequestRefused, match='time_gaps="allow"'):
+            short.sum("time").compute()
+
+
+def test_a_gap_that_a_concatenation_has_filled_is_none(tmp_path):
+    t2m = gridshift.source(quarters(tmp_path / "a", lambda name: name != "2002-07"))["t2m"]
+    late = gridshift.source(quarters(tmp_path / "b", lambda name: name == "2002-07"))["t2m"]
+    for parts in ([t2m, late], [t2m[:546], late[:9], late[9:], t2m[546:]]):
+        whole = gridshift.concat(parts, "time").sortby("time")
+        assert (whole.sum("time").compute() == 1095).all()
+        assert (whole.diff("time").compute() == 0).all()
+    padded = t2m.reindex(time=ONES.time)
+    for holed in (
+        gridshift.concat([t2m, late[1:]], "time"),
+        gridshift.concat([t2m, late[::7]], "time"),
+        gridshift.concat([t2m, late], "member"),
+        gridshift.concat([padded[:9], padded[9:]], "time"),
+        gridshift.concat([t2m, late], "time").sortby("time") + padded,
+        padded,
+    ):
+        with pytest.raises(gridshift.RequestRefused, match='time_gaps="allow"'):
+            holed.sum("time").compute()

@@ -14,7 +14,7 @@ from gridshift.api.expressions import call
 from gridshift.api.indexers import as_names
 from gridshift.api.operands import literal
 from gridshift.api.reindex import Reindexing, are_same
-from gridshift.api.time_axis import time_unit
+from gridshift.api.time_axis import refusal_for_times, time_unit
 from gridshift.api.variable import Aggregate, Variable
 from gridshift.errors import RequestRefused
 from gridshift.weights.matrix import Matrix, Stencil, linear, nearest, placed
@@ -59,6 +59,9 @@ class Interpolating(Reindexing):
         points: dict[str, Any] = {dim: _points(known, dim, at) for dim, at in wanted.items()}
         moved = {dim: at for dim, at in points.items() if not at.equals(known.variables[dim])}
 
+        for dim, at in moved.items():
+            self._check_bridges_no_missing_file(dim, _long_steps_around(at, known.variables[dim]))
+
         @functools.cache
         def matrix(group: tuple[str, ...]) -> Matrix:
             return _matrix(group, known, moved, self.sizes, method, extrapolates)
@@ -87,6 +90,23 @@ class Interpolating(Reindexing):
         }
         bounds = cell_bounds.by_label(self, unmoved)
         return pinned._each(interpolated)._with_coordinates(coordinates, bounds)
+
+    def _check_bridges_no_missing_file(self, dim: str, steps: np.ndarray) -> None:
+        """Refuses if files are missing within any of the `steps`, which are pairs of positions.
+
+        The planner knows the files, but not which elements a weight joins. It is asked about a
+        count over all the steps, and if it refuses that, about each half of them.
+        """
+        if not len(steps):
+            return
+        count = Aggregate([{"name": "count"}], (dim,))
+        ends = self.isel({dim: np.unique(steps)})
+        counts = ends._each(lambda it: it.aggregate(count) if dim in it.dims else it)
+        if refusal := refusal_for_times(lambda: counts):
+            if len(steps) == 1:
+                raise refusal
+            for half in np.array_split(steps, 2):
+                self._check_bridges_no_missing_file(dim, half)
 
     def interp_like(
         self,
@@ -134,6 +154,19 @@ def _points(known: xr.Dataset, dim: str, at: Any) -> xr.Variable:
     bare = at.variable if isinstance(at, xr.DataArray) else at
     labels = xr.Dataset(coords={dim: known.variables[dim]})
     return labels.interp({dim: bare}).variables[dim].to_base_variable()
+
+
+def _long_steps_around(points: xr.Variable, labels: xr.Variable) -> np.ndarray:
+    """The positions of the neighbouring times around any of `points`, if another fits between."""
+    if labels.dtype.kind not in "Mm" and not hasattr(labels.values[0], "calendar"):
+        return np.zeros((0, 2), int)
+    times, positions = np.unique(_as_numbers(labels, labels.values[0]), return_index=True)
+    at, steps = _as_numbers(points, labels.values[0]).ravel(), np.diff(times)
+    after = np.unique(np.searchsorted(times, at[~np.isin(at, times)]))
+    after = after[(after > 0) & (after < len(times))]
+    if len(steps) > 1:
+        after = after[steps[after - 1] > 1.5 * steps.min()]
+    return np.stack([positions[after - 1], positions[after]], -1)
 
 
 def _integral(variable: Variable, widths: xr.DataArray) -> Variable:

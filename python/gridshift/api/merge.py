@@ -6,8 +6,6 @@ import functools
 import glob
 import itertools
 import os
-import re
-import warnings
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
@@ -20,6 +18,7 @@ from gridshift.api.alignment import check_have_same_units, templates_of, with_co
 from gridshift.api.concat import are_one_variable, concat
 from gridshift.api.dataset import DataArray, Dataset, Lazy, as_lazy
 from gridshift.api.source import source
+from gridshift.api.time_axis import refusal_for_times
 from gridshift.errors import RequestRefused
 
 _OF_CONCAT = ("data_vars", "coords", "compat", "join", "combine_attrs")
@@ -119,7 +118,9 @@ def open_mfdataset(
     of_concat = {name: options.pop(name) for name in _OF_CONCAT if name in options}
     if combine == "by_coords" and not preprocess and of_concat.items() <= _AS_A_SOURCE.items():
         joined = source(paths, **options)
-        return _with_the_earliest_copies(joined) if "compat" in of_concat else joined
+        joined = _with_the_earliest_copies(joined) if "compat" in of_concat else joined
+        if not _has_other_labels_in_some_variables(joined):
+            return joined
     if isinstance(paths, str | os.PathLike):
         pattern, paths = paths, sorted(glob.glob(os.path.expanduser(paths)))
         if not paths:
@@ -138,6 +139,15 @@ def open_mfdataset(
     return combine_nested(opened(paths, len(_dims_of(concat_dim))), concat_dim, **of_concat)
 
 
+def _has_other_labels_in_some_variables(opened: Dataset) -> bool:
+    """Whether the files of two variables differ in a coordinate. In a source each keeps its own."""
+    try:
+        _ = len(opened) > 1 and opened.sizes
+    except RequestRefused as refusal:
+        return "differ in their coordinate" in str(refusal)
+    return False
+
+
 def _with_the_earliest_copies(opened: Dataset) -> Dataset:
     """Has a source that was just `opened` read what lacks dates from its earliest file."""
     opened._variables = {
@@ -152,12 +162,8 @@ def _check_times(paths: list[Any], options: Mapping[str, Any]) -> None:
 
     Any other reason not to join them may be what `preprocess` or an option of `concat` is for.
     """
-    try:
-        with warnings.catch_warnings(action="ignore"):
-            source(paths, **options).count().plan()
-    except (RequestRefused, TypeError, ValueError) as refusal:
-        if re.search(r'time_(gaps|overlaps)="allow"', str(refusal)):
-            raise
+    if refusal := refusal_for_times(lambda: source(paths, **options).count()):
+        raise refusal
 
 
 def combine_nested(datasets: Any, concat_dim: Any, **options: Any) -> Any:

@@ -2,6 +2,11 @@
 
 from __future__ import annotations
 
+import re
+import warnings
+from collections.abc import Callable
+from typing import Any
+
 import numpy as np
 import xarray as xr
 
@@ -42,3 +47,15 @@ def time_coordinate(array: Schema) -> str:
             f'  Say which, as in rename({min(dated)}="time").'
         )
     return next(iter(dated))
+
+
+def refusal_for_times(request: Callable[[], Any]) -> RequestRefused | None:
+    """The planner's refusal of `request()`, if that is for missing files or overlapping steps."""
+    try:
+        with warnings.catch_warnings(action="ignore"):
+            request()._plan_for(None, {})
+    except RequestRefused as refusal:
+        return refusal if re.search(r'time_(gaps|overlaps)="allow"', str(refusal)) else None
+    except (TypeError, ValueError):
+        pass
+    return None

@@ -4,13 +4,14 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    iter::once,
     sync::Arc,
 };
 
-use gridshift_grid::{FileGap, InvalidRequest, Labels, Period, Sel, select};
+use gridshift_grid::{DateComponent, FileGap, InvalidRequest, Labels, Period, Sel, select};
 
 use crate::{
-    bound::graph::{Axis, AxisLabels, Graph, NodeId, NodeKind, Role},
+    bound::graph::{Axis, AxisLabels, ConcatNode, ConcatPart, Graph, NodeId, NodeKind, Role},
     logical::{
         LogicalPlan,
         operator::{Operator, Selection, Selector},
@@ -19,6 +20,10 @@ use crate::{
 
 /// A [`FileGap`] has its dates to the second.
 const ROUNDING_NANOS: i128 = 1_000_000_000;
+
+/// The variables with gaps that a node is computed from, by the address of those gaps. Each has the
+/// indices of the gaps that no concatenation has filled.
+type OpenGaps<'a> = BTreeMap<usize, (&'a String, BTreeSet<usize>)>;
 
 /// Refuses `plan` if one of the `written` nodes combines the steps around a gap.
 pub(super) fn check(
@@ -35,44 +40,53 @@ pub(super) fn check(
         open.extend(graph.inputs(id));
     }
     let selections = selections_by_label(plan);
-    // For each node, the variables with gaps that it is computed from, by the address of those gaps.
-    let mut sources = BTreeMap::<NodeId, BTreeMap<_, &String>>::new();
+    let mut sources = BTreeMap::<NodeId, OpenGaps>::new();
     for id in needed.into_iter().rev() {
-        let mut own: BTreeMap<_, _> =
-            graph.inputs(id).iter().flat_map(|input| sources[input].clone()).collect();
-        if let NodeKind::Scan { variable, .. } = &graph.nodes[id].kind {
-            own.extend(
-                graph
-                    .dataset
-                    .file_gaps
-                    .get(variable)
-                    .map(|gaps| (Arc::as_ptr(gaps).addr(), variable)),
-            );
+        let mut own = OpenGaps::new();
+        for (address, (variable, gaps)) in graph.inputs(id).iter().flat_map(|input| &sources[input])
+        {
+            own.entry(*address).or_insert((variable, BTreeSet::new())).1.extend(gaps);
+        }
+        match &graph.nodes[id].kind {
+            NodeKind::Scan { variable, .. } => {
+                own.extend(
+                    graph.dataset.file_gaps.get(variable).map(|gaps| {
+                        (Arc::as_ptr(gaps).addr(), (variable, (0..gaps.len()).collect()))
+                    }),
+                );
+            }
+            NodeKind::Concat(concat) if !own.is_empty() => {
+                let steps = stored_steps(graph, concat);
+                for (variable, gaps) in own.values_mut() {
+                    gaps.retain(|&at| !is_filled(&graph.dataset.file_gaps[*variable][at], &steps));
+                }
+            }
+            _ => {}
         }
         for (axis, role) in combined_axes(graph, id).into_iter().filter(|_| !own.is_empty()) {
-            let span = span_of(graph, axis);
-            let is_crossed = |gap: &&FileGap| match span {
-                Some(span) => is_hidden(graph, gap, span, role, &selections),
-                None => crosses_by_index(graph, axis, gap),
-            };
-            for &variable in own.values().collect::<BTreeSet<_>>() {
-                let mut gaps = graph.dataset.file_gaps[variable].iter();
-                if let Some(gap) = gaps.find(is_crossed) {
+            let (span, years) = (span_of(graph, axis), whole_years(graph, axis));
+            for (variable, gaps) in own.values().collect::<BTreeSet<_>>() {
+                let is_crossed = |gap: &&FileGap| match span {
+                    Some(_) if years.as_ref().is_some_and(|years| is_outside(gap, years)) => false,
+                    Some(span) => is_hidden(graph, gap, span, role, &selections),
+                    None => crosses_by_index(graph, axis, gap),
+                };
+                if let Some(gap) = listed(graph, variable, gaps).find(is_crossed) {
                     return Err(refusal(variable, gap, span.is_some()));
                 }
             }
         }
         // A difference or a lag combines one variable with itself at other steps.
         if let NodeKind::Map { operands, .. } = &graph.nodes[id].kind {
-            for (address, &variable) in &own {
+            for (address, (variable, gaps)) in &own {
                 let nodes = operands.iter().map(|operand| operand.node);
                 let nodes: Vec<_> =
                     nodes.filter(|node| sources[node].contains_key(address)).collect();
                 for span in
                     graph.nodes[id].axes.iter().filter_map(|axis| lagged_span(graph, &nodes, axis))
                 {
-                    let mut gaps = graph.dataset.file_gaps[variable].iter();
-                    if let Some(gap) = gaps.find(|gap| lies_in(gap, span)) {
+                    if let Some(gap) = listed(graph, variable, gaps).find(|gap| lies_in(gap, span))
+                    {
                         return Err(refusal(variable, gap, true));
                     }
                 }
@@ -81,6 +95,35 @@ pub(super) fn check(
         sources.insert(id, own);
     }
     Ok(())
+}
+
+fn listed<'a>(
+    graph: &'a Graph,
+    variable: &str,
+    indices: &'a BTreeSet<usize>,
+) -> impl Iterator<Item = &'a FileGap> + use<'a> {
+    let gaps = &graph.dataset.file_gaps[variable];
+    indices.iter().map(|&at| &gaps[at])
+}
+
+/// The dates of the steps that the parts of `concat` read from sources. Padding has none.
+fn stored_steps(graph: &Graph, concat: &ConcatNode) -> BTreeSet<i128> {
+    let of_part = |part: &ConcatPart| {
+        let nodes = part.operands.iter().map(|operand| &graph.nodes[operand.node]);
+        let mut along = nodes.filter_map(|node| Some((&node.kind, node.axis(&concat.dim)?)));
+        let is_stored = along.clone().all(|(kind, _)| matches!(kind, NodeKind::Scan { .. }));
+        along.next().filter(|_| is_stored).map(|(_, axis)| axis)
+    };
+    let spans = concat.parts.iter().filter_map(of_part).flat_map(|axis| spans_of_each(graph, axis));
+    spans.flatten().map(|[start, _]| start).collect()
+}
+
+/// Whether `steps` lie so close together within `gap` that none is missing there.
+fn is_filled(gap: &FileGap, steps: &BTreeSet<i128>) -> bool {
+    let [before, first, after] = [0, 1, 3].map(|index| gap.dates.nanos_since_1970(index));
+    let inside = steps.range(before..).copied().take_while(|&step| step < after);
+    let mut pairs = once(before).chain(inside.clone()).zip(inside.chain([after]));
+    pairs.all(|(earlier, later)| 2 * (later - earlier) < 3 * (first - before))
 }
 
 fn selections_by_label(plan: &LogicalPlan) -> Vec<Sel> {
@@ -116,10 +159,22 @@ fn combined_axes<'a>(graph: &'a Graph, id: NodeId) -> Vec<(&'a Axis, Option<&'a 
 /// The time steps of two of the `operands` along `axis`, if they overlap and yet are not the same.
 fn lagged_span(graph: &Graph, operands: &[NodeId], axis: &Axis) -> Option<[i128; 2]> {
     let each = operands.iter().filter_map(|&node| graph.nodes[node].axis(&axis.dim));
-    let spans: BTreeSet<_> =
-        each.filter(|own| own.len() == axis.len()).filter_map(|own| span_of(graph, own)).collect();
-    let (first, last) = (spans.first()?, spans.last()?);
-    (first != last && last[0] <= first[1]).then(|| [first[0], first[1].max(last[1])])
+    let each = each.filter(|own| own.len() == axis.len());
+    let dated: Vec<_> = each.filter_map(|own| Some((span_of(graph, own)?, own))).collect();
+    let spans = dated.iter().map(|(span, _)| *span);
+    let (first, last) = (spans.clone().min()?, spans.max()?);
+    // A roll has the same steps in another order.
+    let is_reordered = |(_, own): &(_, &Axis)| {
+        *own != dated[0].1 && spans_of_each(graph, own).ne(spans_of_each(graph, dated[0].1))
+    };
+    let is_lagged =
+        if first == last { dated.iter().any(is_reordered) } else { last[0] <= first[1] };
+    is_lagged.then(|| [first[0], first[1].max(last[1])])
+}
+
+/// The [`span_of`] each element of `axis`.
+fn spans_of_each(graph: &Graph, axis: &Axis) -> impl Iterator<Item = Option<[i128; 2]>> {
+    axis.range.clone().map(move |at| span_of(graph, &Axis { range: at..at + 1, ..axis.clone() }))
 }
 
 /// The earliest and the latest time step that `axis` stands for, if it has any. They are dated as in the
@@ -162,6 +217,30 @@ fn picked_from(graph: &Graph, axis: &Axis) -> Vec<Axis> {
         Some(Axis { range: picked.clone().min()?..picked.max()? + 1, ..from.clone() })
     });
     stretches.collect()
+}
+
+/// The years of the source that `axis` was picked from, if it has all their steps and no other.
+fn whole_years(graph: &Graph, axis: &Axis) -> Option<BTreeSet<i64>> {
+    let AxisLabels::Taken(_) = axis.labels else { return None };
+    let (mut from, mut picked) = (axis, axis.range.clone().collect::<BTreeSet<_>>());
+    while let AxisLabels::Taken(taken) = from.labels {
+        let [(earlier, indices)] = &graph.takes[taken].from[..] else { return None };
+        (from, picked) =
+            (earlier, picked.range(..indices.len()).map(|&at| indices.get(at)).collect());
+    }
+    let times = graph.times(from).filter(|_| matches!(from.labels, AxisLabels::Source(_)))?;
+    let year = |at| times.component(DateComponent::Year, at);
+    let years: BTreeSet<_> = picked.iter().map(|&at| year(at)).collect();
+    let of_years = (0..times.count()).filter(|&at| years.contains(&year(at)));
+    of_years.eq(picked).then_some(years)
+}
+
+/// Whether `gap` lies in years that have other steps, and are not among the selected `years`.
+/// A year that is missing as a whole may have been meant.
+fn is_outside(gap: &FileGap, years: &BTreeSet<i64>) -> bool {
+    let [before, first, last, after] =
+        [0, 1, 2, 3].map(|index| gap.dates.component(DateComponent::Year, index));
+    (first..=last).all(|year| [before, after].contains(&year) && !years.contains(&year))
 }
 
 fn lies_in(gap: &FileGap, [start, end]: [i128; 2]) -> bool {
