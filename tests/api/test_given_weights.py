@@ -1,11 +1,15 @@
 """Given weights are applied only to the cells, and the mask, for which they were made."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 import scipy.sparse
 import xarray as xr
 
 import gridshift
+from gridshift.weights.grids import Grid
+from gridshift.weights.rectilinear import METHODS
 from support import gridshift as command
 from support.clients.cdo import cdo
 
@@ -198,3 +202,27 @@ def test_weights_without_a_grid_are_refused_for_as_many_cells_elsewhere(form, no
         opened(field(lat + north, lon + east), "moved.nc").regrid(target, weights=weights)
     with pytest.raises(gridshift.RequestRefused, match="another grid"):
         gridshift.source("in.nc").regrid(field(new[0] + north, new[1] + east), weights=weights)
+
+
+def test_a_regridder_is_refused_for_grids_that_are_shifted_slightly():
+    lat, lon, new = np.arange(40.0, 60), np.arange(30.0), (np.r_[42:58:1.7], np.r_[3:27:2.3])
+    target, x = field(*new), opened(field(lat, lon))
+    regridder = SimpleNamespace(
+        weights=linear((lat, lon), new), method="bilinear", out_coords=target.coords.to_dataset()
+    )
+    found = x.regrid(target, weights=regridder).compute()
+    np.testing.assert_allclose(found, field(lat, lon).interp_like(target), 1e-12)
+    with pytest.raises(gridshift.RequestRefused, match="another grid"):
+        opened(field(lat, lon + 0.125), "moved.nc").regrid(target, weights=regridder)
+    with pytest.raises(gridshift.RequestRefused, match="another grid"):
+        x.regrid(field(new[0] + 0.005, new[1]), weights=regridder)
+
+
+def test_weights_without_a_grid_do_not_tell_a_slight_shift():
+    """Two grids have the same sound weights, so no check of those can refuse either of them."""
+    target = Grid.of_centres(np.r_[42.0:58:2], np.r_[2.0:28:2])
+    each = [
+        METHODS["nearest"](Grid.of_centres(np.arange(40.0, 60), np.arange(30.0) + east), target)
+        for east in (0, 0.25)
+    ]
+    np.testing.assert_equal(*(matrix.compressed() for (matrix,) in each))

@@ -65,25 +65,61 @@ def test_na_thres_counts_the_area_beyond_the_source_as_missing(na_thres, dtype, 
         [35, 20, 7.5, 5, 5, 5, 7.5, 20, 35],
         [25, 15, 7.5, 5, 12.5, 20, 12.5, 5, 7.5, 15, 25],
         [1] * 20 + [1e-5] + [1] * 20,
+        [0.25] * 9 + [0.5, 0.5] + [1] * 9,
+        [0.25] * 9 + [1] * 9,
+        [0.25] * 9 + [0.5] + [1] * 9,
+        [0.25] * 9 + [*0.5 * 1.25 ** np.arange(9)],
     ],
 )
 def test_the_uneven_steps_of_whole_grids_are_no_holes(steps):
     assert not holes(np.cumsum([0, *steps])).any()
+    assert not holes(np.cumsum([0, *steps]), has_lone_rows=True).any()
+
+
+def test_a_hole_makes_no_holes_of_the_coarser_part_behind_it():
+    centres = np.cumsum([0] + [0.25] * 9 + [9] + [1] * 9)
+    assert np.flatnonzero(holes(centres)).tolist() == [9]
 
 
 @pytest.mark.parametrize("method", ["bilinear", "nearest"])
 @pytest.mark.parametrize(
-    "rows", [np.r_[0:12:4, 12:22, 25:34:4], np.arange(0, 34, 1.25).round().astype(int)]
+    ("rows", "long_steps"),
+    [
+        (np.r_[0:12:4, 12:22, 25:34:4], "cells"),
+        (np.r_[0:12:2, 12:22, 23:34:2], None),
+        (np.arange(0, 34, 1.25).round().astype(int), None),
+    ],
 )
-def test_a_sponge_or_a_thinned_grid_has_no_stripes(rows, method, x):
+def test_a_sponge_or_a_thinned_grid_has_no_stripes(rows, long_steps, method, x):
     target = xr.Dataset(coords={"lat": np.arange(-70.0, 70), "lon": [10.0, 20]})
-    assert x.fillna(0).isel(lat=rows).regrid(target, method).compute().notnull().all()
+    regridded = x.fillna(0).isel(lat=rows).regrid(target, method, long_steps=long_steps)
+    assert regridded.compute().notnull().all()
 
 
-@pytest.mark.xfail(reason="they pass for a coarser part of the grid", raises=AssertionError)
-def test_nothing_is_filled_between_evenly_spaced_lone_rows(x):
-    kept = x.fillna(0).where(x.lat.isin(x.lat[np.r_[2:6, 9:22:4]]), drop=True)
-    assert kept.regrid(x.isel(lat=[11, 15]), "bilinear").compute().isnull().all()
+@pytest.mark.parametrize("method", ["bilinear", "nearest", "conservative"])
+@pytest.mark.parametrize("dim", ["lat", "lon"])
+@pytest.mark.parametrize("rows", [np.r_[2:6, 9:22:4], np.r_[0:15:3, 15:20]])
+def test_nothing_is_filled_between_evenly_spaced_lone_rows(rows, dim, method, x):
+    kept = x.fillna(0).where(x[dim].isin(x[dim][rows]), drop=True)
+    with pytest.raises(gridshift.RequestRefused, match='long_steps="gaps" or "cells"'):
+        kept.regrid(x, method)
+    between = x.isel({dim: [7, 11]})
+    assert kept.regrid(between, method, long_steps="cells").compute().notnull().all()
+    if method != "conservative":
+        assert kept.regrid(between, method, long_steps="gaps").compute().isnull().all()
+
+
+@pytest.mark.parametrize("method", ["bilinear", "nearest", "conservative"])
+def test_long_steps_need_no_argument_if_bounds_join_them_or_no_new_cell_lies_there(method):
+    lat, lon = np.r_[0.0:12:4, 12:22], [0.0, 1]
+    edges = np.r_[-2, (lat[1:] + lat[:-1]) / 2, 22]
+    ones = xr.Dataset({"x": (("lat", "lon"), np.ones((13, 2)))}, {"lat": lat, "lon": lon})
+    target = xr.Dataset(coords={"lat": np.arange(0.5, 20), "lon": lon})
+    bounded = gridshift.source(ones.assign_coords(lat_b=edges)).x
+    np.testing.assert_allclose(bounded.regrid(target, method).compute(), 1)
+    if method != "conservative":
+        fine = gridshift.source(ones).x.regrid(target.sel(lat=slice(13, 20)), method)
+        np.testing.assert_allclose(fine.compute(), 1)
 
 
 @pytest.mark.parametrize(

@@ -96,3 +96,83 @@ def test_warnings_about_grids_and_masks_are_passed_on(flag, folder, tmp_path):
     masks.assign(note=masks.zone.astype(complex)).to_zarr(tmp_path / "masks")
     done = command("run", folder / "in.nc", tmp_path / "out", f"{flag}{tmp_path}/masks")
     assert "warning: leaving out note" in done.stderr
+
+
+@pytest.mark.parametrize("flag", ["--regions=zone=masks.nc", "--regrid-weights=weights.nc"])
+def test_a_series_beside_a_grid_with_bounds_is_kept(flag, folder, tmp_path, monkeypatch):
+    monkeypatch.chdir(folder)
+    data = xr.load_dataset("in.nc").assign(co2=("time", np.arange(90.0)))
+    data["lat_bnds"] = data.lat + xr.Variable("bnds", [5, -5])
+    data["lat"].attrs["bounds"] = "lat_bnds"
+    data.to_netcdf(tmp_path / "in.nc")
+    command("run", tmp_path / "in.nc", tmp_path / "out", flag)
+    xr.testing.assert_equal(xr.open_zarr(tmp_path / "out").co2, data.co2)
+
+
+@pytest.fixture
+def u(folder, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    xr.load_dataset(folder / "masks.nc").to_netcdf("masks.nc")
+    return xr.load_dataset(folder / "in.nc").u[:2]
+
+
+def test_no_variable_gets_the_cell_methods_of_another(u):
+    peaks = u.expand_dims(level=3).assign_attrs(cell_methods="time: maximum")
+    means = u.expand_dims(depth=2).assign_attrs(cell_methods="time: mean")
+    xr.Dataset({"peaks": peaks, "means": means}).to_netcdf("in.nc")
+    command("run", "in.nc", "out", "--regions=zone=masks.nc")
+    assert "maximum" not in xr.open_zarr("out").means.cell_methods
+
+
+def test_weights_are_applied_although_a_larger_variable_has_no_grid(u, folder):
+    xr.Dataset({"u": u, "plants": (("time", "kind"), np.ones((2, 999)))}).to_netcdf("in.nc")
+    command("run", "in.nc", "out", f"--regrid-weights={folder}/weights.nc")
+    assert xr.open_zarr("out").u.shape == (2, 6, 12)
+
+
+def test_a_variable_on_a_second_grid_does_not_get_the_targets_labels(u):
+    fine = u.rename(lat="latitude", lon="longitude")
+    xr.Dataset({"fine": fine, "coarse": u[:, ::3, ::3]}).to_netcdf("in.nc")
+    assert "--var" in command("run", "in.nc", "out", "--regrid=30", status=2)["error"]
+
+
+def test_weights_of_regions_keep_to_their_valid_range(u):
+    share = xr.full_like(u[0].drop_vars("time"), 10, "i2").where(u.lat < 80, 255)
+    xr.Dataset({"u": u, "share": share.assign_attrs(valid_max=100)}).to_netcdf("in.nc")
+    request = "--var=u", "--regions=zone=masks.nc", "--region-weights=share=in.nc"
+    assert "valid" in command("run", "in.nc", "out", *request, status=2)["error"]
+    assert (
+        "missing"
+        in command("run", "in.nc", "out", *request, "--valid-range=apply", status=2)["error"]
+    )
+    command("run", "in.nc", "out", *request, "--valid-range=ignore")
+
+
+def test_masks_without_labels_do_not_follow_reordered_cells(u):
+    u.to_netcdf("in.nc")
+    xr.load_dataset("masks.nc").zone.drop_vars(["lat", "lon"]).to_netcdf("bare.nc")
+    command("run", "in.nc", "out", "--regions=bare.nc")
+    request = "--regions=bare.nc", "--region-weights=none", "--sel=lon=180..,..179"
+    assert "reordered" in command("run", "in.nc", "other", *request, status=2)["error"]
+
+
+def test_masks_are_compared_by_their_latitudes_if_those_are_no_index(u):
+    places = dict(zip(["lat", "lon"], xr.broadcast(u.lat, u.lon), strict=True))
+    coords = {name: (("y", "x"), own.values) for name, own in places.items()}
+    x = xr.DataArray(u.values[0], coords, ["y", "x"])
+    lazy, north = gridshift.source(x), (x.lat > 0).astype(int).rename("north")
+    expected = lazy.regions(north, 1).mean().compute()
+    for same in (north.T, north.assign_coords(lat=north.lat + 0.04, lon=north.lon - 360)):
+        xr.testing.assert_allclose(lazy.regions(same, 1).mean().compute(), expected)
+    with pytest.raises(gridshift.RequestRefused, match="other latitudes"):
+        lazy.regions(north[::-1], 1)
+
+
+@pytest.mark.parametrize("are_coordinates", [False, True])
+def test_stations_keep_their_names(are_coordinates, u):
+    u.to_netcdf("in.nc")
+    places = {"latitude": ("station", [59.9, -12.0]), "longitude": ("station", [10.7, 283.0])}
+    table = xr.Dataset(places, {"name": ("station", ["Oslo", "Lima"])})
+    (table.set_coords([*places]) if are_coordinates else table).to_netcdf("stations.nc")
+    command("run", "in.nc", "out", "--regrid=stations.nc", "--regrid-method=bilinear")
+    assert xr.open_zarr("out").name.values.tolist() == ["Oslo", "Lima"]

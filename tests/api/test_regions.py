@@ -141,6 +141,30 @@ def test_one_row_one_column_and_stations_need_no_weights(part, both):
     xr.testing.assert_allclose(both.compute(lazy.regions(masks).mean()), expected, 1e-12)
 
 
+@pytest.mark.parametrize(
+    ("code", "are_stations"),
+    [
+        ("lazy(points)", False),
+        ("lazy(points).isel(cell=[2, 0])", False),
+        ("lazy(points.rename(cell='Station_ID'))", True),
+        ("lazy(points.assign_coords(name=('cell', ['Oslo', 'Lima', 'Pune'])))", True),
+        ("lazy(points.assign_coords(n=('cell', [4, 5, 6], {'cf_role': 'timeseries_id'})))", True),
+        ("x.sel(lat=points.lat.variable, lon=points.lon.variable)", True),
+    ],
+)
+def test_points_count_alike_only_if_they_are_known_to_be_no_mesh(code, are_stations, both):
+    points = both.eager["ds"].x.isel(dict.fromkeys(GRID, STATIONS)).rename(station="cell")
+    scope = {"lazy": gridshift.source, "points": points.compute(), "x": both.lazy["ds"].x}
+    array = eval(code, scope)
+    labels = xr.zeros_like(array.lat, int).rename("region")
+    alike = array.regions(labels, weights=1).mean().compute()
+    if are_stations:
+        xr.testing.assert_equal(array.regions(labels).mean().compute(), alike)
+    else:
+        with pytest.raises(gridshift.RequestRefused, match="weights=1"):
+            array.regions(labels).mean()
+
+
 def test_a_list_of_cells_does_not_pass_for_stations(both):
     rows = both.eager["ds"].stack(cell=["lat", "lon"]).reset_index("cell").compute()
     mesh = rows.isel(cell=[0, 100, 200])

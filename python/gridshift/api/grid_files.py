@@ -2,14 +2,14 @@
 
 from __future__ import annotations
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Any
 
 import xarray as xr
 
 from gridshift.api.cell_bounds import grid_variables
 from gridshift.api.dataset import DataArray
-from gridshift.api.logical_plan import Node
+from gridshift.api.logical_plan import Node, with_all_inputs
 from gridshift.api.source import source
 from gridshift.api.variable import Variable
 from gridshift.errors import RequestRefused
@@ -17,15 +17,32 @@ from gridshift.weights.grids import Grid
 from gridshift.weights.rectilinear import cell_areas
 
 
-def weighted(variable: Variable, request: Mapping[str, Any], has_others: bool) -> Node:
-    """The steps that `request` asks of `variable`. Its node may hold other arrays too."""
+def weighted(variable: Variable, scan: Node, request: Mapping[str, Any], has_others: bool) -> Node:
+    """The steps that `request` asks of `variable`, which comes from `scan`, maybe with others."""
     array = DataArray._of({variable.name: variable})
     if request["regions"]:
-        regions = array.regions(_variable_in(request["regions"], request), _areas(array, request))
-        node = regions.mean()._operand("").node
+        request = {**request, "valid_range": scan.fields.get("valid_range") or "error"}
+        operands = _variable_in(request["regions"], request), _areas(array, request)
+        if any("list" in step.fields.get("by", ()) for step in with_all_inputs([variable.node])):
+            _check_have_labels(operands, array)
+        node = array.regions(*operands).mean()._operand("").node
         return _without_attributes(node) if has_others else node
     target, method = _target(request["regrid"]), request["regrid_method"]
     return array.regrid(target, method, weights=request["regrid_weights"])._operand("").node
+
+
+def _check_have_labels(operands: Iterable[Any], array: DataArray) -> None:
+    """Refuses masks and weights that may follow the source's cells or the selected ones."""
+    for operand in operands:
+        for dim in array.indexes.keys() & {*operand.dims} - operand.indexes.keys():
+            if not (
+                array.indexes[dim].is_monotonic_increasing
+                or array.indexes[dim].is_monotonic_decreasing
+            ):
+                raise RequestRefused(
+                    f"{operand.name} has no labels along {dim}, whose cells --sel has reordered\n"
+                    "  Give it the source's coordinates."
+                )
 
 
 def _without_attributes(node: Node) -> Node:
@@ -48,7 +65,8 @@ def _target(grid: str | float | None) -> Any:
         return grid
     try:
         lazy = source(grid)
-        return grid_variables(lazy[list(lazy)]) if "lat" not in list(lazy) else _opened(grid)
+        own = grid_variables(lazy[list(lazy)])
+        return own if Grid.find(own) else _opened(grid)
     except RequestRefused:
         return _opened(grid)
 
@@ -56,7 +74,7 @@ def _target(grid: str | float | None) -> Any:
 def _variable_in(named: str, request: Mapping[str, Any]) -> DataArray:
     """The variable of `[NAME=]LOCATION`."""
     name, _, location = named.partition("=") if "=" in named.split("/")[0] else ("", "", named)
-    dataset = source(location, absent_chunks=request["absent_chunks"])
+    dataset = source(location, **{key: request[key] for key in ("absent_chunks", "valid_range")})
     if not name and len(dataset) != 1:
         raise RequestRefused(f"{location} has {list(dataset)}\n  Name one, as in NAME={location}.")
     return dataset[name or next(iter(dataset))]

@@ -28,7 +28,7 @@ from gridshift.coordinate_chunks import coordinate_numbers
 from gridshift.errors import GridshiftError, RequestRefused
 from gridshift.plain import AnyVariable, PlainDataset, PlainVariable
 from gridshift.weights.grids import Grid
-from gridshift.weights.rectilinear import METHODS
+from gridshift.weights.rectilinear import regridding
 
 _CODING = {"scale_factor", "add_offset", "missing_value", "_Unsigned", "dtype"}
 """The attributes with which only xarray knows a coordinate's values."""
@@ -97,19 +97,36 @@ def with_weights(request: Mapping[str, Any]) -> str:
         operator = operators.pop(0)
         inputs = [operator["input"]] if "input" in operator else operator.get("inputs", [])
         nodes.append(_node(operator, [nodes[number] for number in inputs]))
-    schema = _Schema(request["source"], nodes[-1])
-    # Each operator applies to all arrays of its input, so the steps of one serve them all.
-    name = max(schema.sizes, key=lambda name: math.prod(schema.sizes[name].values()))
-    largest = Variable(request["source"], nodes[-1], name, tuple(schema.sizes[name]))
-    if (node := _regridded(largest, schema, request)) is None:
-        from gridshift.api.grid_files import weighted
-
-        fields = [dims for dims in schema.sizes.values() if len(dims) > 1]
-        node = weighted(largest, request, sum({*dims} <= {*largest.dims} for dims in fields) > 1)
+    node = _weighted(nodes, request)
     *steps, write = operators
     for operator in steps:
         node = _node(operator, [node])
     return logical_plan.to_json([(node, {})], **_node(write, []).fields)
+
+
+def _weighted(nodes: Sequence[Node], request: Mapping[str, Any]) -> Node:
+    """The arrays of the last of `nodes`, with the weights for the largest that has the grid.
+
+    Each operator applies to all arrays of its input, so the steps of one serve them all.
+    """
+    schema = _Schema(request["source"], nodes[-1])
+    for name in sorted(schema.sizes, key=lambda name: -math.prod(schema.sizes[name].values())):
+        variable = Variable(request["source"], nodes[-1], name, tuple(schema.sizes[name]))
+        if (node := _regridded(variable, schema, request)) is None:
+            from gridshift.api.grid_files import weighted
+
+            node = weighted(variable, nodes[0], request, has_others=len(schema.sizes) > 1)
+        steps = logical_plan.with_all_inputs([node])
+        if matrices := [matrix for step in steps for matrix in step.fields.get("matrices", ())]:
+            old, new = ({dim for own in matrices for dim, _ in own[end]} for end in ("from", "to"))
+            for other, dims in schema.sizes.items():
+                if old.isdisjoint(dims) and (clashing := sorted(new & {*dims})):
+                    raise RequestRefused(
+                        f"{other} is not on the grid of {name}, and has other labels along "
+                        f"{clashing[0]} than the result\n  Name those of one grid with --var."
+                    )
+            return node
+    raise RequestRefused("none of the variables lies on the grid\n  Name one with --var.")
 
 
 def _node(operator: Mapping[str, Any], inputs: Sequence[Node]) -> Node:
@@ -125,8 +142,8 @@ def _regridded(variable: Variable, schema: _Schema, request: Mapping[str, Any]) 
     own, target = schema.grid_variables([variable.name]), _target(request["regrid"])
     if own is None or target is None:
         return None
-    method = METHODS[request["regrid_method"] or "conservative"]
-    matrices = method(Grid.of(own, "the array"), target)
+    method = request["regrid_method"] or "conservative"
+    matrices = regridding(method, Grid.of(own, "the array"), target, None)
     for dim in sorted(dim for matrix in matrices for dim in matrix.old):
         variable = variable.select(dim, {"digest": schema.digests[dim]})
     variable = sparse.regridded(variable, own, matrices)

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import functools
+import re
 from collections.abc import Hashable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from numbers import Real
@@ -13,9 +14,10 @@ import xarray as xr
 
 from gridshift.api import sparse
 from gridshift.api.cell_bounds import grid_variables
-from gridshift.api.computation import Computation
+from gridshift.api.computation import VALID_RANGE, Computation
 from gridshift.api.expressions import call
 from gridshift.api.given_weights import source_of
+from gridshift.api.logical_plan import with_all_inputs
 from gridshift.api.operands import literal
 from gridshift.api.origins import Origin
 from gridshift.api.reindex import with_attributes_of
@@ -26,9 +28,10 @@ from gridshift.weights.given import GivenWeights
 from gridshift.weights.grids import Grid
 from gridshift.weights.masks import areas_along, of_regions
 from gridshift.weights.matrix import Matrix
-from gridshift.weights.rectilinear import METHODS, with_uncovered
+from gridshift.weights.rectilinear import METHODS, regridding, with_uncovered
 
 LazyT = TypeVar("LazyT", bound=Selections)
+_STATIONS = "station|stn|site|gauge|buoy"
 _CELL_METHODS = {"var": "variance", "std": "standard_deviation", "min": "minimum", "max": "maximum"}
 
 
@@ -43,6 +46,7 @@ class Regridding(Selections):
         weights: Any = None,
         skipna: bool = True,
         na_thres: float = 1.0,
+        long_steps: Literal["cells", "gaps"] | None = None,
     ) -> Self:
         """The values on another horizontal grid. float32 stays that, and all else is float64.
 
@@ -61,14 +65,19 @@ class Regridding(Selections):
             Whether missing values are skipped, and the other weights scaled to add up to 1.
         na_thres
             With `skipna`, a cell is NaN if more than this share of its weight is missing.
+        long_steps
+            Whether equal steps that are several times as long as those beside them lie between
+            coarser cells, or leave out cells. A grid that has such steps is refused without it.
         """
+        if long_steps not in (None, "cells", "gaps"):
+            raise RequestRefused(f'long_steps is "cells" or "gaps", not {long_steps!r}')
         if not isinstance(na_thres, Real) or not 0 <= na_thres <= 1:
             raise RequestRefused(f"na_thres must be from 0 to 1, not {na_thres!r}")
         if weights is None and (target is None or (method or "conservative") not in METHODS):
             raise RequestRefused(f"regrid takes a target and one of {list(METHODS)}, or weights")
         if weights is None:
             source, grid = Grid.of(grid_variables(self), "the array"), _target_grid(target)
-            matrices = METHODS[method or "conservative"](source, grid)
+            matrices = regridding(method or "conservative", source, grid, long_steps)
         else:
             grid, matrices = self._given_weights(GivenWeights.of(weights), target, method)
         statistic = "mean" if skipna or weights is None else "sum"
@@ -76,7 +85,7 @@ class Regridding(Selections):
         threshold = float(na_thres) if skipna else None
         array = self._pinned(old)
         if weights is None and method in (None, "conservative") and skipna and na_thres < 1:
-            matrices = with_uncovered(matrices, grid)
+            matrices = with_uncovered(matrices, replace(grid, has_lone_rows=long_steps == "gaps"))
             array = _padded_with_nan(array, matrices)
         regridded = array._each(
             lambda it: sparse.regridded(it, own, matrices, statistic, threshold)
@@ -107,7 +116,7 @@ class Regridding(Selections):
         """
         weights = xr.DataArray(weights) if isinstance(weights, Real) else weights
         masks, weights = (
-            operand.compute() if isinstance(operand, Computation) else operand
+            _values_of(operand) if isinstance(operand, Computation) else operand
             for operand in (masks, weights)
         )
         operands = [own for own in (masks, weights) if isinstance(own, xr.DataArray)]
@@ -116,6 +125,11 @@ class Regridding(Selections):
         matrix, coordinates = of_regions(self._template(), masks, weights)
         array = self._meeting(*operands)._pinned(matrix.old)
         return Regions(array, matrix, coordinates, origin, weights is not None)
+
+
+def _values_of(operand: Any) -> Any:
+    """The lazy `operand` in memory. Its valid range counts, which for a plain copy it would not."""
+    return (operand + 0 if operand.attrs.keys() & {*VALID_RANGE} else operand).compute()
 
 
 def _padded_with_nan(array: LazyT, matrices: Sequence[Matrix]) -> LazyT:
@@ -133,6 +147,22 @@ def _padded_with_nan(array: LazyT, matrices: Sequence[Matrix]) -> LazyT:
         return variable
 
     return array._changed(padded)
+
+
+def _dims_of_stations(array: Selections, grid: xr.Dataset) -> set[Hashable]:
+    """The dimensions that are known to list stations, and so not the cells of a mesh.
+
+    The request has picked their points from a grid, or they have names or identifiers of stations.
+    """
+    nodes = with_all_inputs(variable.node for variable in array._variables.values())
+    picked = {node.fields["dim"] for node in nodes if len(node.fields.get("positions", ())) > 1}
+    named = {dim for dim in array.sizes if re.search(_STATIONS, str(dim), re.IGNORECASE)}
+    identified = {
+        labels.dims[0]
+        for labels in grid.variables.values()
+        if labels.ndim == 1 and ("cf_role" in labels.attrs or labels.dtype.kind in "OSUT")
+    }
+    return {*array.sizes} if "featureType" in array.attrs else picked | named | identified
 
 
 def _target_grid(target: Any) -> Grid:
@@ -186,7 +216,8 @@ class Regions(Generic[LazyT]):
 
     @functools.cached_property
     def _by_area(self) -> Matrix:
-        areas = areas_along(grid_variables(self._array), self._matrix.old)
+        own = grid_variables(self._array)
+        areas = areas_along(own, self._matrix.old, _dims_of_stations(self._array, own))
         entries = self._matrix.entries
         weights = entries.weights * areas[entries.columns]
         return replace(self._matrix, entries=entries._replace(weights=weights))

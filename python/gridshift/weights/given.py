@@ -16,6 +16,7 @@ import numpy as np
 import xarray as xr
 
 from gridshift.errors import RequestRefused
+from gridshift.weights import locality
 from gridshift.weights.grids import Grid, degrees
 from gridshift.weights.locality import check_centres, check_links, spacing, unit_vectors
 from gridshift.weights.matrix import Entries, Matrix
@@ -45,8 +46,8 @@ class GivenWeights:
     """The numbers of the source's rows and columns, if it has those."""
     masked: np.ndarray | None = None
     """The source's cells that were left out as missing."""
-    is_regridding: bool = True
-    """False for a bare matrix, which may do anything."""
+    max_offset: float = locality.MAX_CENTROID_OFFSET
+    """How many old cells the centroid of a new cell's weights may lie from that cell."""
 
     @classmethod
     def of(cls, weights: Any) -> GivenWeights:
@@ -58,7 +59,11 @@ class GivenWeights:
                 raise RequestRefused(f"cannot read the weights in {weights}: {error}") from error
         if isinstance(weights, xr.Dataset):
             return cls._of_file(weights)
-        if is_regridder := hasattr(weights, "weights") and not isinstance(weights, xr.DataArray):
+        max_offset, target = math.inf, None  # A bare matrix may do anything.
+        if hasattr(weights, "weights") and not isinstance(weights, xr.DataArray):
+            is_bilinear = getattr(weights, "method", None) == "bilinear"
+            max_offset = locality.MAX_BILINEAR_OFFSET if is_bilinear else cls.max_offset
+            target = Grid.find(getattr(weights, "out_coords", xr.Dataset()))
             weights = weights.weights
         matrix = weights.data if isinstance(weights, xr.DataArray) else weights
         matrix = matrix.tocoo() if hasattr(matrix, "tocoo") else matrix
@@ -69,7 +74,7 @@ class GivenWeights:
             )
         rows, columns = (matrix.row, matrix.col) if hasattr(matrix, "row") else matrix.coords
         entries = Entries(rows.astype(int), columns.astype(int), matrix.data)
-        return cls(entries, matrix.shape, is_regridding=is_regridder)
+        return cls(entries, matrix.shape, target=target, max_offset=max_offset)
 
     @classmethod
     def _of_file(cls, file: xr.Dataset) -> GivenWeights:
@@ -121,7 +126,7 @@ class GivenWeights:
             old = _order_of_centres(source, self.source_centres, entries.columns, "the array")
         elif isinstance(source, Grid):
             check_links(entries, source, target, shape in (self.shape, used))
-            check_centres(entries, source, target, is_regridding=self.is_regridding)
+            check_centres(entries, source, target, self.max_offset)
         new = target.sizes
         if self.target:
             new = _order_of_centres(target, _flat_centres(self.target), entries.rows, "the target")

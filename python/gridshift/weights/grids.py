@@ -26,6 +26,8 @@ class Grid:
     dataset: AnyDataset
     lat_name: Hashable
     lon_name: Hashable
+    has_lone_rows: bool = True
+    """Whether steps that abruptly grow leave out rows or columns, or else begin coarser cells."""
 
     @property
     def lat(self) -> AnyVariable:
@@ -120,7 +122,7 @@ class Grid:
         return self.lat.ndim == self.lon.ndim == 1 and self.lat.dims != self.lon.dims
 
     @property
-    def is_of_stations(self) -> bool:
+    def may_be_of_stations(self) -> bool:
         """Whether it is a list of points, which neither have bounds nor lie in rows or columns."""
         is_list = self.lat.ndim == 1 and self.lat.dims == self.lon.dims
         return is_list and all(
@@ -156,7 +158,12 @@ class Grid:
             return PlainVariable(labels.dims, labels.values, attrs, labels.encoding)
 
         variables = self.dataset.variables
+        if len(self.sizes) == 1:  # Points may have names, heights and the like.
+            names += [name for name in self.dataset.coords if self._is_along_points(name)]
         return {name: without_bounds(variables[name]) for name in [*names, self.lon_name]}
+
+    def _is_along_points(self, name: Hashable) -> bool:
+        return self.dataset.variables[name].dims == self.lat.dims
 
 
 def degrees(angles: np.ndarray, attrs: Mapping[Any, Any]) -> np.ndarray:

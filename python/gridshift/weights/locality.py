@@ -11,6 +11,9 @@ from gridshift.errors import RequestRefused
 from gridshift.weights.grids import Grid
 from gridshift.weights.matrix import Entries
 
+MAX_CENTROID_OFFSET = 0.2
+"""In cells of the source. A conservative mean is off centre where labels are, or cells are cut."""
+MAX_BILINEAR_OFFSET = 0.01
 _SAMPLES = 4096
 _SHORTER = 0.7
 """Another order of cells is the weights' own if it shortens their links to this share."""
@@ -18,7 +21,6 @@ _MIN_T_STATISTIC = 4.0
 """A paired t-test keeps the links of a small matrix from being shorter by chance."""
 _MIN_CELLS = 16
 _MOST = 0.8
-_MAX_CENTROID_OFFSET = 0.2
 _MAX_LINK_OFFSET = 0.6
 """In cells of the source. The nearest centre is at most half a cell away."""
 
@@ -67,10 +69,10 @@ def check_links(entries: Entries, source: Grid, target: Grid, are_sizes_known: b
         )
 
 
-def check_centres(entries: Entries, source: Grid, target: Grid, is_regridding: bool) -> None:
+def check_centres(entries: Entries, source: Grid, target: Grid, max_offset: float) -> None:
     """Refuses weights that take nearly every new cell from old ones to the same side of it.
 
-    Weights that are known to be those of a regridding must also be centred on the new cells.
+    The centroid of each new cell's weights must also lie within `max_offset` old cells of it.
     """
     rows = np.flatnonzero(np.bincount(entries.rows[entries.weights != 0]))
     if len(rows) < _MIN_CELLS:
@@ -98,10 +100,10 @@ def check_centres(entries: Entries, source: Grid, target: Grid, is_regridding: b
         low, high = np.minimum.reduceat(at, firsts), np.maximum.reduceat(at, firsts)
         # At the source's edge a cell may be partly covered, or extrapolated.
         counts = is_local & (low > 0) & (high < size - 1)
-        is_mean = is_regridding & (low < high) & (np.maximum.reduceat(weights, firsts) < 1)
+        is_mean = (low < high) & (np.maximum.reduceat(weights, firsts) < 1)
         for aside in (offsets, -offsets) if counts.sum() >= _MIN_CELLS else ():
             centroids = np.add.reduceat(aside * weights, firsts) / np.add.reduceat(weights, firsts)
-            is_off = is_mean & (centroids > _MAX_CENTROID_OFFSET + curvature / length[firsts])
+            is_off = is_mean & (centroids > max_offset + curvature / length[firsts])
             is_off |= np.minimum.reduceat(aside, firsts) > _MAX_LINK_OFFSET
             if is_off[counts].mean() > _MOST:
                 raise RequestRefused(

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import math
-from collections.abc import Hashable, Mapping
+from collections.abc import Hashable, Mapping, Set
 
 import numpy as np
 import xarray as xr
@@ -11,6 +11,7 @@ import xarray as xr
 from gridshift.errors import RequestRefused
 from gridshift.plain import along
 from gridshift.weights.grids import Grid
+from gridshift.weights.locality import spacing
 from gridshift.weights.matrix import Entries, Matrix
 from gridshift.weights.rectilinear import cell_areas
 
@@ -61,11 +62,17 @@ def of_regions(
     return Matrix(old, new, Entries(rows, columns, weights)), coordinates
 
 
-def areas_along(dataset: xr.Dataset, sizes: Mapping[str, int]) -> np.ndarray:
-    """The relative area of each element of these dimensions. It is 1 unless they span a grid."""
+def areas_along(
+    dataset: xr.Dataset, sizes: Mapping[str, int], of_stations: Set[Hashable]
+) -> np.ndarray:
+    """The relative area of each element of these dimensions. It is 1 unless they span a grid.
+
+    A list of points is a mesh, unless its dimension is among those `of_stations`.
+    """
     try:
         grid = Grid.along(dataset, sizes) or Grid.of_rotated_pole(dataset)
-        if grid is None or grid.is_of_stations or grid.sizes.keys().isdisjoint(sizes):
+        are_stations = grid and grid.may_be_of_stations and grid.sizes.keys() <= of_stations
+        if grid is None or are_stations or grid.sizes.keys().isdisjoint(sizes):
             return np.ones(math.prod(sizes.values()))
         areas = xr.Variable([*grid.sizes], cell_areas(grid))
     except RequestRefused as refusal:
@@ -98,4 +105,26 @@ def _aligned(
                 f"the {described} of regions cannot change along {dim!r}\n"
                 "  Select one step of them, or mask the array with where."
             )
+    _check_same_places(operand, template, described)
     return operand
+
+
+def _check_same_places(
+    operand: xr.DataArray, template: xr.Dataset | xr.DataArray, described: str
+) -> None:
+    """Refuses an `operand` whose latitudes and longitudes are not those of `template`."""
+    try:
+        own, theirs = (Grid.find(array.coords.to_dataset()) for array in (operand, template))
+        if not (own and theirs) or own.sizes.items() != theirs.sizes.items():
+            return
+        turned = [[*own.sizes].index(dim) for dim in theirs.sizes]
+        (y, x), (lat, lon) = (axis.transpose(turned) for axis in own.centres()), theirs.centres()
+    except RequestRefused:  # They need no grid.
+        return
+    aside = ((x - lon + 180) % 360 - 180) * np.cos(np.deg2rad(lat))
+    # Masks often come with rounded coordinates, which a part of a cell's width allows for.
+    if (np.hypot(y - lat, aside) > np.rad2deg(spacing(theirs)) / 4 + 0.002).mean() > 0.25:
+        raise RequestRefused(
+            f"the {described} have other latitudes and longitudes than the array\n"
+            "  Put their cells in its order, or drop those coordinates if they are wrong."
+        )

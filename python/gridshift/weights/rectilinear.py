@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import contextlib
 from collections.abc import Callable
+from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
@@ -33,6 +34,7 @@ class _Axis(NamedTuple):
     """Where the array has each centre first."""
     ranks: np.ndarray
     """For each element of the array, the index of its centre."""
+    has_lone_rows: bool
     is_periodic: bool = False
 
     def closed(self) -> _Axis:
@@ -45,9 +47,9 @@ class _Axis(NamedTuple):
     def holes(self) -> np.ndarray:
         """For each centre, whether any are left out before the next, or it is the last."""
         if not self.is_periodic:
-            return np.append(holes(self.centres), True)
+            return np.append(holes(self.centres, self.has_lone_rows), True)
         three_turns = np.concatenate([self.centres - 360, self.centres, self.centres + 360])
-        return holes(three_turns)[len(self.centres) : 2 * len(self.centres)]
+        return holes(three_turns, self.has_lone_rows)[len(self.centres) : 2 * len(self.centres)]
 
     def turned(self, longitudes: np.ndarray) -> np.ndarray:
         """`longitudes` in the turn that begins at the first centre."""
@@ -71,8 +73,10 @@ def _axes(grid: Grid, described: str) -> tuple[_Axis, _Axis]:
     first = int(gaps.argmax())
     is_periodic = len(gaps) > 1 and bool(gaps[first] <= 1.5 * np.sort(gaps)[-2])
     positions = np.roll(positions, -first)
-    around = _Axis(lon[positions], positions, (ranks - first) % len(gaps), is_periodic)
-    return _Axis(*np.unique(lat, True, True)), around._replace(
+    around = _Axis(
+        lon[positions], positions, (ranks - first) % len(gaps), grid.has_lone_rows, is_periodic
+    )
+    return _Axis(*np.unique(lat, True, True), grid.has_lone_rows), around._replace(
         centres=around.turned(around.centres)
     )
 
@@ -306,3 +310,34 @@ def nearest_on_the_sphere(source: Grid, target: Grid) -> list[Matrix]:
 
 
 METHODS = {"conservative": conservative, "bilinear": bilinear, "nearest": nearest_on_the_sphere}
+
+
+def regridding(method: str, source: Grid, target: Grid, long_steps: str | None) -> list[Matrix]:
+    """The weights of `method`. `long_steps` must be given if they depend on it (journal 3052)."""
+
+    def weights(has_lone_rows: bool) -> list[Matrix]:
+        grids = (replace(grid, has_lone_rows=has_lone_rows) for grid in (source, target))
+        return METHODS[method](*grids)
+
+    matrices = weights(long_steps == "gaps")
+    has_edges = [source, target] if method == "conservative" else [source]
+    if long_steps or not (step := next(filter(None, map(_doubtful_step, has_edges)), None)):
+        return matrices
+    with contextlib.suppress(RequestRefused):
+        pairs = zip(matrices, weights(True), strict=True)
+        if all(all(map(np.array_equal, ours.entries, other.entries)) for ours, other in pairs):
+            return matrices
+    raise RequestRefused(
+        f"the step {step} may leave out cells, or lie in a coarser part of the grid\n"
+        '  Say which with long_steps="gaps" or "cells" in Python\'s regrid, or give it CF bounds.'
+    )
+
+
+def _doubtful_step(grid: Grid) -> str | None:
+    """The first step that is a hole only if `grid` has lone rows, in words."""
+    for name, axis in zip((grid.lat_name, grid.lon_name), _axes(grid, "the grid"), strict=True):
+        lone, coarse = (axis._replace(has_lone_rows=own).holes() for own in (True, False))
+        for at in np.flatnonzero(lone != coarse)[:1]:
+            start, end = axis.closed().centres[at : at + 2]
+            return f"of {name} from {start:g} to {end:g}"
+    return None

@@ -35,10 +35,10 @@ pub(super) fn pinned(
     let (mut digests, mut pinned) = (digests.split('/').skip(1), Vec::new());
     for name in names.split('/').skip(1) {
         let digest = digests.next().unwrap_or_default();
-        for array in arrays {
-            let lost = || InvalidRequest::ChangedLabels(name.into());
-            pinned.push((array.schema.coordinate(name).ok_or_else(lost)?.clone(), digest.into()));
-        }
+        // A scan of several variables may have some that do not lie on the pinned grid.
+        let mut having = arrays.iter().filter_map(|array| array.schema.coordinate(name)).peekable();
+        having.peek().ok_or_else(|| InvalidRequest::ChangedLabels(name.into()))?;
+        pinned.extend(having.map(|coordinate| (coordinate.clone(), digest.into())));
     }
     Ok(pinned)
 }
