@@ -270,6 +270,22 @@ def test_a_hidden_setting_is_refused_although_no_compared_block_shows_it(project
     assert "There model." in project.run(script, {"site-packages/model.py": model})
 
 
+@pytest.mark.xfail(reason="Python cannot look into compiled code", raises=AssertionError)
+def test_a_setting_in_compiled_code_is_refused_although_no_compared_block_shows_it(project):
+    script = "import model\nmodel.set_scale(3)\ndef f(b): return model.scale() * (b.max() > 1e9)"
+
+    assert "other numbers" in project.run(script, {"site-packages/model.py": COMPILED_MODEL})
+
+
+def test_the_place_of_compiled_files_is_no_setting(project, tmp_path):
+    model = "_OWN = OWN = globals()\ndef scale(): return 2"
+    script = (
+        f"import sys\nsys.pycache_prefix = '{tmp_path}'\nimport model\nf = lambda: model.scale()"
+    )
+
+    assert project.run(script, {"site-packages/model.py": model}) == "2.0"
+
+
 COMMON_EDITS = {
     "constant": ("np.euler_gamma = 3", "np.euler_gamma"),
     "own function": ("np.median = lambda values: 3", "np.median([1, 1, 7])"),

@@ -172,6 +172,22 @@ def test_a_corrected_file_is_another_request_under_one_version(write, read, clus
             lazy.to_zarr(dest, cluster=cluster.location)
 
 
+@pytest.mark.xfail(reason="only the trial's files count", raises=pytest.fail.Exception)
+def test_a_file_that_only_real_values_need_counts_under_one_version(cluster, tmp_path):
+    def scaled(values, axis):  # The trial's values are below 100.
+        factor = float((tmp_path / "scale").read_text()) if np.nanmax(values) > 200 else 1
+        return values.max(axis) * factor
+
+    def write(factor):
+        (tmp_path / "scale").write_text(factor)
+        lazy = synthetic().reduce(gridshift.function(scaled, version="1"), "time")
+        lazy.to_zarr(tmp_path / "out.zarr", cluster=cluster.location)
+
+    write("1")
+    with pytest.raises(gridshift.DestinationInUse):
+        write("2")
+
+
 def test_a_corrected_lazy_array_is_another_request_under_one_version(cluster, tmp_path):
     def write(number):
         xr.Dataset({"scale": ("one", [number])}).to_zarr(tmp_path / "scale", mode="w")

@@ -150,6 +150,27 @@ def test_a_reduction_that_uses_other_cells_only_for_its_real_input_fails(cells):
 
 
 @pytest.mark.parametrize(
+    "rare",
+    [
+        np.nan,
+        pytest.param(
+            1e9,
+            marks=pytest.mark.xfail(reason="no checked part has it", raises=pytest.fail.Exception),
+        ),
+    ],
+)
+def test_a_reduction_that_uses_other_cells_only_for_one_of_its_own_fails(rare):
+    def peak(values, axis):
+        peaks = values.max(axis)
+        return np.where(peaks < 1e6, peaks, np.nanmean(peaks))
+
+    x = xr.DataArray(np.random.default_rng(0).random((9, 200, 200)), dims=["time", "y", "x"])
+    x[:, 190, 190] = rare
+    with pytest.raises(gridshift.FunctionFailed, match="values of other cells"):
+        gridshift.source(x).chunk(-1).reduce(peak, "time").compute()
+
+
+@pytest.mark.parametrize(
     "func",
     [
         lambda values, axis: (values - values.mean(axis, keepdims=True)).sum(axis),
@@ -170,6 +191,22 @@ def test_a_seeded_generator_gives_each_block_its_own_numbers_on_any_nodes(is_glo
         setup=lambda: np.random.seed(1),
         per_cell=True,
     )
+    lazy = gridshift.source(T2M).chunk(lat=1, lon=1).reduce(draw, "time")
+    alone, spread = (lazy.compute(nodes=nodes, threads=nodes) for nodes in (1, 2))
+    xr.testing.assert_equal(alone, spread)
+    assert np.unique(spread).size == spread.size
+
+
+@pytest.mark.recent
+@pytest.mark.parametrize("kind", ["default_rng", "SeedSequence", "PCG64"])
+def test_generators_that_a_function_derives_give_each_block_its_own_numbers(kind):
+    parent = getattr(np.random, kind)(1)
+
+    def draw(values, axis):
+        seed = parent if kind == "PCG64" else parent.spawn(1)[0]
+        return np.random.default_rng(seed).random(values.shape[1:])
+
+    draw = gridshift.function(draw, per_cell=True)
     lazy = gridshift.source(T2M).chunk(lat=1, lon=1).reduce(draw, "time")
     alone, spread = (lazy.compute(nodes=nodes, threads=nodes) for nodes in (1, 2))
     xr.testing.assert_equal(alone, spread)

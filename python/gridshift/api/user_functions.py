@@ -84,7 +84,7 @@ def _reduced(
         dtypes = [stored_type(dtype, udf.name)]
         adapter = functools.partial(adapters.unrounded, adapter=adapter, dtypes=dtypes)
     if cell_dims:
-        adapter = functools.partial(cells.checked, adapter=adapter, over=over, calls=[0])
+        adapter = functools.partial(cells.checked, adapter=adapter, over=over, calls=[0, 0, 0])
     output: dict[str, Any] = {"name": variable.name, "dtype": stored_type(dtype, udf.name)}
     planned = code(udf, adapter, [(variable, template)], sample, tried)
     call = {"over": over, "grouping": fields["grouping"], "code": planned}

@@ -167,7 +167,10 @@ def blocks(
         for key in added.keys() & result.coords.keys():
             expected = added[key].isel({dim: cuts[dim] for dim in kept}, missing_dims="ignore")
             if not expected.broadcast_equals(result.coords[key].variable):
-                raise ValueError(f"it returned another coordinate {key} than its template has")
+                raise ValueError(
+                    f"it returned another coordinate {key} than its template has. If that depends "
+                    "on the values, return it as a variable."
+                )
         for coordinates, variables, _ in inputs:
             if variables is not None:
                 check_coordinates(result, coordinates.isel(cuts, missing_dims="ignore"), kept)

@@ -25,17 +25,26 @@ def checked(
     over: Collection[str],
     calls: list[int],
 ) -> list[np.ndarray]:
-    """Calls `adapter`, and now and then checks it first. `calls` holds this process's count."""
+    """Calls `adapter`, and now and then checks it first.
+
+    `calls` holds this process's counts of the blocks without gaps, with gaps, and with an empty
+    cell. A function may use other cells only to fill those, so each kind is checked by itself.
+    """
     (values,), kept = arguments, [at for at, dim in enumerate(region) if dim not in over]
     axis = max(kept, key=values.shape.__getitem__)
     if values.shape[axis] > 1:
-        if not calls[0] % _CHECKED_SHARE:
+        gaps = np.isnan(values).sum(tuple({*range(values.ndim)} - {*kept}), keepdims=True)
+        kind = int(gaps.any()) + int(gaps.max() == values.size // gaps.size)
+        if not calls[kind] % _CHECKED_SHARE:
             dim, length = list(region)[axis], values.shape[axis]
             if values.size > _MAX_WHOLE_ELEMENTS:
                 length = max(2, length // _CHECKED_SHARE)
-            part = {**region, dim: slice(region[dim].start, region[dim].start + length)}
-            _check(lambda own: adapter([own], part)[0], values.take(range(length), axis), kept)
-        calls[0] += 1
+            emptiest = int(np.unravel_index(gaps.argmax(), gaps.shape)[axis])
+            at = min(emptiest, values.shape[axis] - length)
+            part = {**region, dim: slice(region[dim].start + at, region[dim].start + at + length)}
+            taken = values.take(range(at, at + length), axis)
+            _check(lambda own: adapter([own], part)[0], taken, kept)
+        calls[kind] += 1
     return adapter(arguments, region)
 
 

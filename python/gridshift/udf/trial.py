@@ -302,7 +302,8 @@ def _globals_of(packages: Collection[str]) -> dict[str, str]:
         for module_name, module in modules
         for name, value in list(getattr(module, "__dict__", {}).items())
         for key, held in _held_in(value, module_name.split(".")[0]).items()
-        if name[:2] != "__" and type(key) is str and type(held) in (int, float, str)
+        if name[:2] != "__" and type(key) is str and not _is_special_name(key)
+        if type(held) in (int, float, str)
     }
     return hidden | {
         f"{module_name}.{name}": text
@@ -311,6 +312,10 @@ def _globals_of(packages: Collection[str]) -> dict[str, str]:
         if not name.startswith("_") or (name[:2] != "__" and type(value) in (int, float, str))
         if (text := _text(value, module_name.split(".")[0], _MAX_STATE_DEPTH))
     }
+
+
+def _is_special_name(key: Any) -> bool:
+    return type(key) is str and key[:2] == key[-2:] == "__"
 
 
 def _held_in(value: Any, package: str) -> dict[Any, Any]:
@@ -342,7 +347,8 @@ def _text(value: Any, package: str, depth: int) -> str:
         return f"{value.__module__}.{value.__qualname__}" if depth == _MAX_STATE_DEPTH else ""
     items: list[Any] = []
     if issubclass(kind, dict):
-        items = list(dict.items(value))
+        # A module's own `__cached__` and the like say only how it was imported.
+        items = [(key, own) for key, own in dict.items(value) if not _is_special_name(key)]
     elif kind in (list, tuple):
         items = list(enumerate(value))
     elif kind in (set, frozenset):

@@ -85,7 +85,12 @@ class Unpickled:
         # Importing NumPy's generators would take memory from a function that has none.
         if of_numpy := sys.modules.get("numpy.random"):
             objects.append(of_numpy.mtrand._rand)
-            kinds += [of_numpy.Generator, of_numpy.RandomState]
+            kinds += [of_numpy.Generator, of_numpy.RandomState, of_numpy.SeedSequence]
+            wrapped = [
+                getattr(own, "_bit_generator", None) for own in objects if type(own) in kinds
+            ]
+            bare = {own for own in objects if isinstance(own, of_numpy.BitGenerator)} - {*wrapped}
+            objects += map(of_numpy.Generator, bare)
         self.generators = [*map(Restartable, {own for own in objects if type(own) in kinds})]
         arrays = (own for own in objects if isinstance(own, np.ndarray))
         # Dates are left out: they are the labels, which are long, and which are copied for a call.
@@ -107,6 +112,12 @@ class Restartable:
             bits = generator.bit_generator
             self.first, self.set_state = bits.state, functools.partial(setattr, bits, "state")
             self.seed = lambda key: self.set_state(type(bits)(list(key)).state)
+        elif isinstance(generator, np.random.SeedSequence):
+            # Only `spawn` changes it. Each block numbers its children from another start.
+            self.first, self.set_state = generator.state, lambda state: generator.__init__(**state)
+            self.seed = lambda key: self.set_state(
+                self.first | {"n_children_spawned": int.from_bytes(key[:4]) >> 1}
+            )
         else:
             self.first, self.set_state = generator.get_state(legacy=False), generator.set_state
             self.seed = lambda key: generator.seed(list(key))
