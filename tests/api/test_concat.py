@@ -203,3 +203,23 @@ def test_concatenations_may_be_nested_deeply(both):
     for level in range(12):
         nested = gridshift.concat([nested], f"level{level}")
     np.testing.assert_array_equal(nested.compute().squeeze(), expected)
+
+
+def test_parts_of_two_calendars_are_refused_also_if_they_have_bounds(tmp_path):
+    def part(calendar):
+        edges = xr.date_range("2001", periods=2, calendar=calendar).values
+        time = ("time", edges[:1], {"bounds": "edges"}, {"units": "days since 2001-01-01"})
+        data = xr.Dataset(
+            {"t": ("time", [1.0]), "edges": (("time", "two"), [edges])}, {"time": time}
+        )
+        data.to_zarr(tmp_path / calendar)
+        return gridshift.source(tmp_path / calendar).t
+
+    with pytest.raises(RequestRefused, match="several calendars"):
+        gridshift.concat([part("noleap"), part("360_day")], "time")
+
+
+def test_a_coordinate_that_only_the_first_part_has_hides_no_difference_in_another(both):
+    both.run("a = past.tas[:2].assign_coords(area=1.0, run=('time', [1, 2]))")
+    both.run("b = past.tas[:2].assign_coords(run=('time', [3, 4]))")
+    assert both.ours("lib.concat([a, b], 'member')").run.values.tolist() == [[1, 2], [3, 4]]

@@ -173,6 +173,28 @@ def test_a_coordinate_outlasts_a_conflict_of_earlier_operands(both, then):
     xr.testing.assert_allclose(both.ours(code), eval(code, both.eager))
 
 
+@pytest.mark.parametrize(
+    "code",
+    [
+        "lib.Dataset({'u': a - b, 'w': b}).u",
+        "(a - b).to_dataset(name='u').assign(w=b).to_dataarray()",
+        "lib.concat([a - b, b], 'member')",
+    ],
+)
+def test_a_coordinate_outlasts_the_conflict_within_another_variable_or_part(both, code):
+    both.run("a, b = t.assign_coords(z=t.lat), t.assign_coords(z=t.lon)")
+    assert both.ours(f"{code}.max('lat')").z.equals(eval(f"{code}.max('lat')", both.eager).z)
+
+
+def test_the_name_of_a_coordinate_that_a_conflict_has_removed_is_free(both):
+    both.assert_same("(t[1] - t[0]).assign_coords(z=2).rename(z='time')")
+
+
+def test_an_extreme_of_booleans_that_skips_nothing_is_boolean_unless_one_is_missing(both):
+    assert both.ours("(t > 0).min('time', skipna=False)").dtype == bool
+    both.assert_same("(t[[0, 7]] > 0).resample(time='D').min().min('time', skipna=False)")
+
+
 def test_the_key_of_the_only_group_that_is_filled_is_a_scalar(both):
     code = "t.groupby('time.month').fillna(t.groupby('time.month').max())"
     xr.testing.assert_allclose(both.ours(code), eval(code, both.eager))
@@ -219,10 +241,13 @@ def test_variables_with_other_quantiles_are_aligned(both, code):
     both.assert_same(code)
 
 
-@pytest.mark.xfail(reason="it inherits the mask of the empty periods", raises=AssertionError)
 def test_any_of_periods_of_which_some_are_empty_is_boolean(both):
     both.run("wet = t[[0, 7]].resample(time='D').min().groupby('time.day').any()")
     both.assert_same("wet.dot(wet)")
+    both.run("days = t[[0, 7]].resample(time='D')")
+    for code in ("days.min().all('lat')", "days.any().astype(bool)", "np.logical_not(days.any())"):
+        both.assert_same(code)
+        assert both.ours(code).dtype == bool
 
 
 def test_a_key_may_share_labels_that_are_nan(both):

@@ -129,3 +129,13 @@ def test_a_saved_plan_is_refused_for_an_archive_that_needs_another(make, other, 
     make(gridshift.source(own := store("own")).x).plan().save(plan := tmp_path / "plan.json")
     cli("run", own, tmp_path / "out", "--plan", plan)
     cli("run", store("other", **other), tmp_path / "refused", "--plan", plan, status=2)
+
+
+@pytest.mark.parametrize("code", ["x - x.mean()", "x.max(...)", "x.weighted(x.lat).mean()"])
+def test_a_saved_reduction_of_all_dimensions_leaves_none_on_another_archive(code, tmp_path):
+    x = xr.DataArray(np.ones((2, 3)), {"lat": [1.0, 2], "lon": [3, 4, 5]}, name="x")
+    x.to_zarr(own := tmp_path / "own")
+    x.expand_dims(level=[500, 850]).to_zarr(other := tmp_path / "other")
+    eval(code, {"x": gridshift.source(own).x}).plan().save(plan := tmp_path / "plan.json")
+    cli("run", own, tmp_path / "out", "--plan", plan)
+    assert "`level`" in cli("run", other, tmp_path / "refused", "--plan", plan, status=2)["error"]

@@ -131,3 +131,12 @@ def test_missing_integers_stay_missing_in_units_of_days(new_both, scale):
     days.encoding = {"dtype": "int16", "_FillValue": -1, **scale}
     both = new_both(ds=days.to_dataset(name="days"))
     np.testing.assert_array_equal(both.ours("ds.days.assign_attrs(units='days')"), days)
+
+
+def test_a_variable_with_the_name_of_a_former_coordinate_is_no_coordinate(tmp_path):
+    coords = {"x": ("x", [0.5], {"bounds": "edges"}), "height": 2.0}
+    xr.Dataset({"t": ("x", [7.0]), "edges": (("x", "two"), [[0.0, 1.0]])}, coords).to_netcdf(
+        tmp_path / "in.nc"
+    )
+    swapped = gridshift.source(tmp_path / "in.nc").rename(t="height", height="z")
+    assert "height" in swapped.to_zarr(tmp_path / "out").data_vars

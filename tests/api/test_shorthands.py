@@ -103,3 +103,9 @@ def test_long_series_have_few_tiles():
     assert periods.tiles <= days.tiles
     shapes = (plan.stages[-1]["shuffle"]["tile"] for plan in (periods, days))
     assert np.greater_equal(*shapes).all()
+
+
+@pytest.mark.parametrize("dtype", ["u1", "i1"])
+def test_a_slope_need_not_fit_the_type_of_its_integers(dtype):
+    x = xr.DataArray(np.array([127, 0, 100, -100]).astype(dtype), {"x": [0, 1, 2, 3]})
+    xr.testing.assert_equal(gridshift.source(x).differentiate("x").compute(), x.differentiate("x"))

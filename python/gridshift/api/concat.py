@@ -15,6 +15,7 @@ import xarray as xr
 from gridshift.api import alignment, cell_bounds, logical_plan
 from gridshift.api.cuts import cutting
 from gridshift.api.dataset import DataArray, Dataset, Lazy, as_lazy
+from gridshift.api.joins import without_lost_coordinates
 from gridshift.api.operands import LITERAL_NAME, literal
 from gridshift.api.reindex import (
     are_same,
@@ -59,6 +60,9 @@ def concat(objs: Iterable[Any], dim: Any, *, fill_value: Any = None, **options: 
         raise RequestRefused("none of the parts is lazy\n  Use xarray.concat.")
     if options.get("data_vars") == "different":
         raise RequestRefused('data_vars="different" needs the values\n  Use "all" or "minimal".')
+    parts = [
+        without_lost_coordinates(part, parts) if isinstance(part, Lazy) else part for part in parts
+    ]
     names = {name for template in alignment.templates_of(parts) for name in template.coords}
     bounded = alignment.with_one_date_type(parts, names)
     parts = [*map(cell_bounds.without_bounds, bounded)]
@@ -134,7 +138,11 @@ def _as_in_xarray(
     def frame(template: Any) -> xr.Dataset:
         along = {name: template.sizes[name]} if name in template.dims else {}
         length = {_LENGTH: ([*along], np.zeros([*along.values()]))}
-        return with_room_for_nan(xr.Dataset(length, template.coords))
+        # xarray compares no further coordinates once it has met one that only the first part has.
+        names = sorted(
+            template.coords, key=lambda key: any(key not in it.coords for it in templates)
+        )
+        return with_room_for_nan(xr.Dataset(length, template.coords)[[*names, _LENGTH]])
 
     def corner(template: Any) -> Any:
         first = template.isel({other: slice(1) for other in template.dims if other != name})

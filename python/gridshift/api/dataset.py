@@ -106,7 +106,8 @@ class Lazy(
                 x = self._operand(name)
                 dims = tuple(dict.fromkeys([*x.dims, *factors.dims]))
                 over = tuple(it for it in named or dims if it in dims or it not in known)
-                how = Aggregate([], over, min_count="all" if is_false(skipna) else None)
+                least = "all" if is_false(skipna) else None
+                how = Aggregate([], over, min_count=least, is_total=named is None)
                 result = statistics.weighted(statistic, x, factors, how)
                 return result.with_quantity(x if keep else None)
 
@@ -150,6 +151,11 @@ class Lazy(
         array = DataArray._of(call.variables())
         array._is_named = call.template.name is not None
         return array
+
+    def _renamed(self, names: Mapping[str, str]) -> Self:
+        new = xr.Dataset(coords=dict.fromkeys(names.values(), 0))
+        self = joins.without_lost_coordinates(self, [new])
+        return super()._renamed(names)
 
     def _apply(
         self,
@@ -326,7 +332,10 @@ class Dataset(Lazy, DatasetShorthands):
         if self._shares_coordinates:
             return self._variables[name]
         if self._shared is None or self._shared[0] is not self._variables:
-            self._shared = self._variables, joins.with_shared_coordinates(self._variables)
+            self._shared = (
+                self._variables,
+                joins.with_shared_coordinates(self._variables, DataArray),
+            )
         return self._shared[1][name]
 
     def __iter__(self) -> Iterator[str]:

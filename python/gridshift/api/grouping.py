@@ -127,6 +127,7 @@ class Groupable(Relabelling, Reductions):
 
     def _reduce(self, how: Aggregate, dim: Dims) -> Computation:
         how, in_dataset = replace(how, over=self._reduced_dims(dim)), self._in_xarray is xr.Dataset
+        how = replace(how, is_total=(dim is None or dim is ...) and not (how.grouped or how.blocks))
         if not how.functions or (self.dims and not how.over):
             raise RequestRefused("a reduction needs at least one operation and one dimension")
         if how.grouped and how.grouped.dim not in how.over:

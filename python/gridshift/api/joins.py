@@ -118,9 +118,19 @@ def _with_joined_coordinates(array: ArrayShorthands, template: xr.Dataset) -> Ar
     return array
 
 
-def with_shared_coordinates(variables: Mapping[str, Variable]) -> dict[str, Variable]:
+def with_shared_coordinates(
+    variables: Mapping[str, Variable], array_type: type[ArrayShorthands]
+) -> dict[str, Variable]:
     """The joined `variables` of a Dataset, each with all its coordinates that fit the variable."""
     described = Computation(variables)._describe()
+    arrays = (array_type._of({name: variable}) for name, variable in variables.items())
+    cleared = {
+        name: variable
+        for array in arrays
+        for name, variable in without_lost_coordinates(array, [described.template])._written.items()
+    }
+    if cleared != variables:
+        variables, described = cleared, Computation(cleared)._describe()
     listed = {
         name: part[name].encoding.get("coordinates", "").split()
         for name, part in described.parts.items()

@@ -100,6 +100,7 @@ def holding(name: str, coordinate: AnyVariable, bounds: Bounds | None = None) ->
 def _holding_bounds(name: str, coordinate: AnyVariable, bounds: Bounds) -> Variable:
     labels, pairs, of_both = coordinate.values, bounds.pairs, dict[str, Any]()
     if not bounds.are_numbers:  # CF gives dates and their bounds the same units.
+        check_labels_are_alike(coordinate)
         together = np.column_stack([labels.ravel(), pairs])
         numbers, of_both = _encoded(
             name, PlainVariable((name,), together.ravel(), {}, coordinate.encoding)

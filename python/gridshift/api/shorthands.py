@@ -147,7 +147,8 @@ class Shorthands(Combining, Groupable):
         if not np.diff(labels).all():
             raise RequestRefused(f"{coord} repeats a label, so there is no slope there")
         lower, upper = (here - 1).clip(0), (here + 1).clip(None, here[-1])
-        before, after = self._moved(coord, lower), self._moved(coord, upper)
+        floats = self * 1.0  # As in NumPy, a difference of integers need not fit their type.
+        before, after = floats._moved(coord, lower), floats._moved(coord, upper)
         is_even, labels = not np.ptp(np.diff(labels)), labels.astype("f8")
         behind, ahead = (
             xr.DataArray(step, dims=coord)

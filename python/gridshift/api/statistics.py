@@ -100,7 +100,7 @@ def _unweighted(x: Variable, weights: Variable, how: Aggregate) -> Aggregate | N
     It comes first, since it sums the stored values, and needs no product for each (journal 137).
     """
     over = tuple(dim for dim in how.over if dim in x.dims and dim not in weights.dims)
-    return replace(how, over=over) if 0 < len(over) < len(how.over) else None
+    return replace(how, over=over, is_total=False) if 0 < len(over) < len(how.over) else None
 
 
 def _after(how: Aggregate, first: Aggregate) -> Aggregate:

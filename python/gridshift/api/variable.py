@@ -32,6 +32,8 @@ class Aggregate:
     blocks: Mapping[str, Any] | None = None
     """After `coarsen`, the blocks of each dimension in `over`, as a plan spells them."""
     min_count: int | str | None = None
+    is_total: bool = False
+    """Whether no `dim` was given. A saved plan then refuses an archive with more than `over`."""
     listed_q: bool = False
     """Whether `q` was a list, which makes `quantile` a dimension even if it has one item."""
     bare: bool = False
@@ -52,6 +54,7 @@ class Aggregate:
         grouping = self.grouped and {"dim": self.grouped.dim, **self.grouped.fields}
         fields = {"grouping": grouping, "over": self.over, "functions": self.functions}
         options = {"min_count": self.min_count, "quantile_dim": self.listed_q or None}
+        options["is_total"] = self.is_total or None
         like = None if self.functions[1:] else "dataset" if in_dataset else "data_array"
         return Node("aggregate", {**fields, **options, "like": like, "blocks": self.blocks}, inputs)
 

@@ -14,6 +14,15 @@ SIZES = {
 }
 CALENDARS = ["standard"] * 5 + ["noleap", "360_day", "all_leap", "julian"]
 STARTS = ["1999-12-30T22", "2000-02-27", "2003-11-30", "1964-07-01T12", "1969-12-25", "2001-01-01"]
+EXTREME_STARTS = [
+    "0001-01-01",
+    "0850-12-20",
+    "1582-09-25",
+    "1678-01-02",
+    "2261-12-20",
+    "2299-02-27",
+]
+"""Models begin at the first two. The others are near the reform of 1582 or a limit of pandas."""
 
 
 def draw_labels(r, n, kind):
@@ -37,7 +46,7 @@ def draw_labels(r, n, kind):
 
 def draw_times(r, steps):
     hours = r.choice([1, 6, 6, 24, 24, 24] + [120, 700] * (steps < 300))
-    calendar, start = r.choice(CALENDARS), r.choice(STARTS)
+    calendar, start = r.choice(CALENDARS), r.choice(STARTS * 4 + EXTREME_STARTS)
     times = xr.date_range(start, periods=steps, freq=f"{hours}h", calendar=calendar)
     if steps > 20 and r.random() < 0.4:
         first = r.randrange(1, steps // 2)
@@ -143,7 +152,8 @@ def store(r, archives, folder):
                 )
                 chunks = r.choice([maps, series, {"time": 100, "lat": 25, "lon": 50}])
             elif archive.sizes.get("time", 0) > 300:
-                chunks["time"] = r.choice([24, 31, 100, 365, 5000])
+                # A chunk is decoded whole, also beyond the array, and must fit a small node.
+                chunks |= {"time": r.choice([24, 31, 100, 365, 3100]), "lon": min(chunks["lon"], 4)}
             own = tuple(chunks.get(dim, r.choice([1, 2, 9, 9])) for dim in variable.dims)
             variable.encoding = variable.encoding | {"chunks": own}
         archive.to_zarr(folder / name, write_empty_chunks=True, consolidated=False)

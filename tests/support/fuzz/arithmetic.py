@@ -2,9 +2,11 @@
 
 from support.fuzz.grammar import (
     BLURS,
+    COMPARES,
     DECIDES,
     KEEPS,
     ROUNDS,
+    SETTLES,
     dim_of,
     is_array,
     literal,
@@ -33,7 +35,8 @@ def arithmetic(r, v, values):
             (f"{v}.clip({scalar(r)}, {r.choice([None, 5, 2.5])})", KEEPS),
             (r.choice([f"-{v}", f"abs({v})", f"{v}.astype('f8')", f"{v}.notnull()"]), KEEPS),
             (r.choice([f"{v} ** 2", f"{v}.astype('f4')"]), ROUNDS),
-            (r.choice([f"np.sqrt(abs({v}))", f"np.hypot({v}, {other})"]), BLURS),
+            # The root of a rounding error is no small error.
+            (r.choice([f"np.sqrt(abs({v}))"] * v.sharp + [f"np.hypot({v}, {other})"]), BLURS),
         ]
     )
     return code, kind
@@ -90,3 +93,19 @@ def against_its_own_extreme(r, v, _):
     extreme = f"{v}.{r.choice(['max', 'min'])}({dim_of(r, v)!r})"
     threshold = r.choice([extreme, f"computed({extreme})"])
     return f"{v} {r.choice(['==', '>', '<'])} {threshold}", DECIDES
+
+
+@step(2)
+def compare_rounded_values(r, v, values):
+    other = r.choice([operand(r, v, values), "0.1", "0.3", "273.25"])
+    return None if v.sharp else f"{v} {r.choice(['>', '>=', '<', '<='])} {other}", COMPARES
+
+
+@step(2)
+def tie_rounded_values(r, v, _):
+    """However a value is rounded, its extreme ties with one element, and none lies beyond that."""
+    if v.sharp or not is_array(v):
+        return None
+    dim, (name, beyond) = dim_of(r, v), r.choice([("max", ">"), ("min", "<")])
+    threshold = r.choice(["{}", "computed({})"]).format(f"{v}.{name}({dim!r})")
+    return f"({v} {r.choice(['==', beyond])} {threshold}).any({dim!r})", SETTLES

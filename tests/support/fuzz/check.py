@@ -1,6 +1,7 @@
 """Runs programs on Gridshift, by each way to get a result, and compares them with xarray."""
 
 import collections
+import contextlib
 import functools
 import random
 import re
@@ -19,19 +20,26 @@ from support.binary import BINARY
 from support.data import repositories
 from support.fuzz.archives import draw_archives, store, store_as_netcdf
 from support.fuzz.encodings import draw_options
-from support.fuzz.grammar import arrays, needed
+from support.fuzz.grammar import arrays, needed, used_by
 from support.fuzz.programs import draw_program
 from support.fuzz.refusals import is_listed
 from support.fuzz.scope import named, namespace
 
 MAX_STEPS = 8
+PICKS = r"\.(min|max|first|last|quantile)\(|(index|regional)\("
+REDUCES = (
+    r"\b(min|max|sum|count|mean|median|std|var|quantile|any|all|first|last|cumsum|sum_of_weights"
+    r"|idxmax|idxmin|each|runs|index|cov|dot|trend|regional|interp|interpolate_na|[fb]fill|differentiate)\("
+)
+"""The steps whose results may be float64, whatever xarray's are."""
 
 
 def lazily(program, paths, options, everything):
     scope = namespace(gridshift, {"home": Path(paths["A"]).parent}, options)
     for name, path in paths.items():
         if any(re.search(rf"\b{name}[.\[]", value.code) for value in program):
-            scope[name] = gridshift.source(path)
+            # Steps of 700 hours can fall twice in a month, and may then be taken for two series.
+            scope[name] = gridshift.source(path, time_overlaps="allow")
     for value in program:
         scope[value.name] = eval(value.code, scope)
     return {own.name: scope[own.name] for own in program} if everything else scope[program[-1].name]
@@ -65,6 +73,9 @@ def by_compute(lazy, folder, options):
     if dict(lazy.sizes) != dict(result.sizes) or order(lazy.dims) != order(result.dims):
         raise Finding("schema", f"{lazy.dims} {dict(lazy.sizes)} became {dict(result.sizes)}")
     compare_coordinates(lazy.coords, result.coords)
+    for name, own in arrays(result).items():
+        if (announced := (lazy[name] if name else lazy).dtype) != own.dtype:
+            raise Finding("schema", f"{announced} became {own.dtype}")
     return result
 
 
@@ -138,6 +149,28 @@ class Finding(Exception):
     """A category, and what is wrong."""
 
 
+def with_dates_like(ours, expected):
+    """The Variable `ours`. xarray decodes standard dates with cftime only if some need it."""
+    if {ours.dtype.kind, expected.dtype.kind} != {"M", "O"}:
+        return ours
+    dates = [
+        date for date in (*ours.values.flat, *expected.values.flat) if hasattr(date, "calendar")
+    ]
+    if not dates or dates[0].calendar not in ("standard", "proleptic_gregorian"):
+        return ours
+
+    def converted(date):
+        if pd.isnull(date):
+            return np.nan if ours.dtype.kind == "M" else "NaT"
+        if ours.dtype.kind == "O":
+            return date.isoformat()
+        date = pd.Timestamp(date)
+        return type(dates[0])(*date.timetuple()[:6], date.microsecond)
+
+    each = np.array([*map(converted, ours.values.flat)], expected.dtype)
+    return ours.copy(data=each.reshape(ours.shape))
+
+
 def compare_coordinates(got, expected):
     if set(got) != set(expected):
         raise Finding("coordinates", f"{sorted(got)}, expected {sorted(expected)}")
@@ -145,11 +178,15 @@ def compare_coordinates(got, expected):
         ours, labels = got.variables[name].to_base_variable(), labels.to_base_variable()
         if set(ours.dims) != set(labels.dims):
             raise Finding("coordinates", f"{name} along {ours.dims}, expected {labels.dims}")
+        ours = with_dates_like(ours, labels)
         if not ((ours == labels) | (ours.isnull() & labels.isnull())).all():
-            raise Finding("labels", f"{name} {ours.values}, expected {labels.values}")
+            raise Finding(
+                "labels", f"{name} {ours.values.flat[:9]}, expected {labels.values.flat[:9]}"
+            )
 
 
-def compare(got, value, program, is_ordered):
+def compare(got, value, program, route):
+    is_ordered = "netcdf" not in route.__name__  # A NetCDF file has time first, as CDO needs it.
     text = " ".join(own.code for own in program)
     for name, expected in arrays(value.x).items():
         if name and name not in got:
@@ -161,6 +198,7 @@ def compare(got, value, program, is_ordered):
         if own.shape != expected.shape:
             raise Finding("shape", f"{name} {dict(own.sizes)}, expected {dict(expected.sizes)}")
         compare_coordinates(own.coords, expected.coords)
+        own = own.copy(data=with_dates_like(own.variable, expected.variable).data)
         compare_values(own.values, expected.values, value)
         units = own.attrs.get("units")
         if (
@@ -169,8 +207,9 @@ def compare(got, value, program, is_ordered):
             and not re.search(r"var\(|idx", text)
         ):
             raise Finding("units", f"{units}, expected {expected.attrs['units']}")
-        is_padded = own.dtype.kind in "iu" and "construct(" in text  # With NaN, only by xarray.
-        if is_narrower(own.dtype, expected) and not is_padded:
+        is_wide_enough = own.dtype.kind in "iuf" and np.can_cast(expected.dtype, own.dtype)
+        is_as_encoded = "encoded" in route.__name__ and is_wide_enough
+        if own.dtype not in listed_types(expected, needed(value, program)) and not is_as_encoded:
             raise Finding("dtype", f"{own.dtype}, expected {expected.dtype}")
         if is_misordered and is_ordered:
             raise Finding(
@@ -178,13 +217,25 @@ def compare(got, value, program, is_ordered):
             )
 
 
-def is_narrower(dtype, expected):
-    """Whether `dtype` holds less than xarray's type. The reference says where it holds more."""
-    kinds = {dtype.kind, expected.dtype.kind}
-    if not kinds <= {*"biuf"} or kinds <= {*"iu"}:
-        return False
-    are_booleans_with_gaps = kinds == {"f"} and expected.fillna(0).isin([0, 1]).all()
-    return not (are_booleans_with_gaps or np.can_cast(expected.dtype, dtype))
+def listed_types(expected, history):
+    """xarray's type, and those that the reference allows in its place after the steps `history`."""
+    dtype, text = expected.dtype, " ".join(own.code for own in history)
+    if dtype.kind in "Mm":
+        return [f"{dtype.kind}8[{unit}]" for unit in ("s", "ms", "us", "ns")]
+    had_booleans = any(it.dtype.kind in "bO" for own in history for it in arrays(own.x).values())
+    had_booleans = had_booleans or re.search(r"\.(any|all)\(", text)
+    is_whole = dtype.kind == "f" and (expected.fillna(0) % 1 == 0).all()
+    allowed = {
+        # Computed integers, and the extremes of windows that only xarray pads with NaN.
+        "int64": dtype.kind in "iu" or "construct(" in text,
+        "uint64": "construct(" in text,
+        "float64": dtype.kind == "O" or re.search(PICKS if dtype.kind == "b" else REDUCES, text),
+        # Booleans with gaps, and a covariance of float32 that has met float32.
+        "float32": dtype in (object, "float16")
+        or (had_booleans and is_whole)
+        or (dtype == "float64" and "cov(" in text),
+    }
+    return [dtype, *(name for name, is_allowed in allowed.items() if is_allowed)]
 
 
 def compare_values(got, expected, value):
@@ -192,7 +243,7 @@ def compare_values(got, expected, value):
         is_right = (got == expected) | (pd.isnull(got) & pd.isnull(expected))
     else:
         got, expected = got.astype(float), expected.astype(float)
-        error = 0 if value.dyadic else 4e-3 if value.half else 3e-5 if value.single else 1e-9
+        error = value.tolerance
         is_right = np.isclose(got, expected, error, error * value.scale, equal_nan=True)
     if not np.all(is_right):
         wrong = ~np.atleast_1d(is_right)
@@ -211,13 +262,32 @@ def bits(got):
     return [(own.dtype, own.values.tobytes()) for own in each if own.dtype != object]
 
 
+def has_wrapped_around(program):
+    """Whether a step casts an infinity, or gives other numbers once its integers are int64."""
+
+    def widened(x):
+        if isinstance(x, xr.Dataset):
+            return x.map(widened)
+        return x.astype("int64") if x.dtype.kind in "iu" else x
+
+    scope = namespace(xr, {}) | {value.name: value.x for value in program}
+    wide = scope | {value.name: widened(value.x) for value in program}
+    for value in (own for own in program if not re.search(r"\b[ABS][.\[]", own.code)):
+        cast = used_by(value.code, program) if ".astype('i" in value.code else []
+        if any(np.isinf(it.astype(float)).any() for own in cast for it in arrays(own.x).values()):
+            return True
+        with contextlib.suppress(TypeError, ValueError), np.errstate(all="ignore"):
+            if not eval(value.code, scope).equals(eval(value.code, wide)):
+                return True
+    return False
+
+
 def check(program, paths, route, options, home, again=None):
     """The outcome's category, and its details."""
     try:
         got = results(program, paths, route, options, home)
         for value in (own for own in program if own.name in got):
-            # A NetCDF file has time first, as CDO needs it.
-            compare(got[value.name], value, program, is_ordered="netcdf" not in route.__name__)
+            compare(got[value.name], value, program, route)
         if again:
             if bits(got) != bits(results(program, again[0], route, again[1], home)):
                 raise Finding("bits", f"other chunks and {again[1]} give other bits")
@@ -234,9 +304,8 @@ def check(program, paths, route, options, home, again=None):
         may_tie = any(own.single and re.search(r"(computed|stored)\(", own.code) for own in program)
         if may_tie and 'astype("float32")' in str(error):
             return "refused", line
-        return (
-            "overflow" if "a computed integer overflows" in line and not is_internal else "failed"
-        ), str(error)
+        is_overflow = "a computed integer overflows" in line and not is_internal
+        return "overflow" if is_overflow and has_wrapped_around(program) else "failed", str(error)
     except Exception:
         return "traceback", "".join(traceback.format_exc().splitlines(True)[-7:])
 

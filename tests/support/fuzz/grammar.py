@@ -59,15 +59,27 @@ class Value:
     """Whether xarray has used less than double precision on the way."""
     half: bool = False
     """Whether it has used float16, as NumPy does for the square root of a byte."""
+    fitted: bool = False
+    """Whether it has fitted a line, which loses digits if the labels are nanoseconds since 1970."""
 
     def __str__(self):
         return self.name
+
+    @property
+    def tolerance(self):
+        """The share of its `scale` by which Gridshift's value may differ from xarray's."""
+        double = 1e-9 if self.fitted else 1e-12
+        return 0 if self.dyadic else 4e-3 if self.half else 1e-5 if self.single else double
 
 
 KEEPS, ROUNDS, BLURS, DECIDES = "keeps", "rounds", "blurs", "decides"
 """What a step does to exactness: nothing; rounds as IEEE 754 says; rounds in its own way; jumps."""
 ADDS = "adds"
 """Exact for dyadic values, and otherwise like BLURS."""
+COMPARES = "compares"
+"""Like DECIDES, but also fair for rounded values, if their errors cannot change the answer."""
+SETTLES = "settles"
+"""The answer is the same however its inputs were rounded."""
 
 STEPS = []
 

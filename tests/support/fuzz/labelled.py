@@ -83,6 +83,13 @@ def count_time_in_another_unit(r, v, _):
     return f"({dated}.integrate('time') / {1024 * per_day})", BLURS
 
 
+@step(2)
+def give_time_another_resolution(r, v, _):
+    """Later steps then meet operands, indexers and keys whose dates have the old one."""
+    unit = r.choice(["s", "ms", "us", "ns"])
+    return f"{v}.assign_coords(time={v}.indexes['time'].as_unit({unit!r}))", KEEPS
+
+
 @step()
 def take_an_end_of_each_region(r, v, _):
     raster = literal(r, v, r.sample([*v.x.dims], 2), "[3, 1, 1, 2, 3, 2, 1]")

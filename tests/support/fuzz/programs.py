@@ -1,6 +1,7 @@
 """Draws a program step by step, while xarray computes each value."""
 
 import datetime
+import itertools
 import re
 from dataclasses import replace
 from numbers import Real
@@ -22,9 +23,11 @@ from support.fuzz import (  # noqa: F401  (They add steps.)
 from support.fuzz.grammar import (
     ADDS,
     BLURS,
+    COMPARES,
     DECIDES,
     KEEPS,
     ROUNDS,
+    SETTLES,
     STEPS,
     Value,
     arrays,
@@ -77,12 +80,31 @@ def as_floats(x, padded):
     return x.astype(float) if are_objects or (padded and x.dtype == bool) else x
 
 
+def in_padded_blocks(code, fine, scope):
+    """The `coarsen` of `fine`. xarray's padding makes floats of integers, and Gridshift's not."""
+
+    def widened(x):
+        return x if x.dtype.kind == "f" else x.astype(float)
+
+    is_array = isinstance(fine.x, xr.DataArray)
+    floats = widened(fine.x) if is_array else fine.x.map(widened, keep_attrs=True)
+    x, trimmed = (
+        eval(code, scope | {fine.name: floats}),
+        eval(code.replace("'pad'", "'trim'"), scope),
+    )
+    if is_array:
+        return x.astype(trimmed.dtype)
+    return x.assign({name: own.astype(trimmed[name].dtype) for name, own in x.items()})
+
+
 def in_xarray(code, inputs, scope):
     """The value of `code`, without the accidents of NaN among Python's objects (journal 671).
 
     There `clip` gives the bound, one value has a variance of 0, and `max` may give a placeholder.
     """
     code, scope = for_xarray(code), scope | {"slope": slope, "sliced": sliced, "unnamed": unnamed}
+    if re.search(r"coarsen\(.*'pad'", code):
+        return in_padded_blocks(code, inputs[0], scope)
     x, padded = eval(code, scope), bool(re.search(r"construct\(.*\.(var|std)\(", code))
     has_objects = any(it.dtype == object for own in inputs for it in arrays(own.x).values())
     if not (padded or (has_objects and re.search(r"\.(clip|var|std|f?min|f?max)(imum)?\(", code))):
@@ -158,6 +180,22 @@ def repeats_groups(x, code, scope):
     return found[2] in grouped.dims and x.sizes.get(found[2], 0) > grouped.sizes[found[2]]
 
 
+def is_settled(x, code, inputs, scope):
+    """Whether the comparison `x` is the same if each input is off by all of its tolerance."""
+    each = [
+        [(own.name, own.x + sign * own.tolerance * own.scale) for sign in (-2, 2)]
+        for own in inputs
+        if not own.sharp
+    ]
+    return all(x.equals(eval(code, scope | dict(moved))) for moved in itertools.product(*each))
+
+
+def broadcasts_a_coordinate(x, inputs):
+    """Whether xarray has given a coordinate the dimensions that it had in each variable."""
+    each = [(name, {*it.dims}) for own in inputs for name, it in own.x.coords.items()]
+    return any((name, {*x[name].dims}) not in each for name in x.coords if name in dict(each))
+
+
 def evaluate(name, code, kind, values, scope):
     """The `Value` of `code`, or None if it is no fair test."""
     inputs = used_by(code, values)
@@ -170,6 +208,12 @@ def evaluate(name, code, kind, values, scope):
         np.errstate(all="ignore"),
     ):
         x = without_faults(in_xarray(code, inputs, scope), code, inputs, scope)
+    if code.startswith("M.Dataset(") and broadcasts_a_coordinate(x, inputs):
+        return None
+    if any(arrays(it.x).keys() & {*x.dims} for it in inputs) and ".rename(" not in code:
+        return None  # A variable with the name of a new dimension has become a coordinate.
+    if kind == COMPARES and not is_settled(x, code, inputs, scope):
+        return None
     own = arrays(x).values()
     most = min(MAX_ELEMENTS, max(60_000, 3 * scope["A"].a.size))
     if not own or not all(0 < it.size < most for it in own):
@@ -178,7 +222,7 @@ def evaluate(name, code, kind, values, scope):
         return None
     if any(it.dtype.kind in "iu" for it in own) and has_wrapped(x, code, inputs, scope):
         return None
-    if repeats_groups(x, code, scope):
+    if repeats_groups(x, code, scope) or any(len({*it.dims}) < it.ndim for it in own):
         return None
     if isinstance(x, xr.Dataset):  # Gridshift keeps no dimension that no variable has.
         x = in_fixed_order(x.drop_dims(set(x.dims).difference(*(it.dims for it in own))))
@@ -197,10 +241,12 @@ def evaluate(name, code, kind, values, scope):
     sharp = sharp and kind != BLURS and (dyadic or kind != ADDS)
     dyadic = dyadic and kind not in (ROUNDS, BLURS) and scale < 1e5 and "0.1" not in code
     dyadic = dyadic and "round(" not in code and "273" not in code and ".idx" not in code
+    sharp = sharp or kind in (COMPARES, SETTLES)
     if single and not dyadic and "stored" in code:  # A stored reduction is float64.
         sharp = False
     scope[name] = x
-    return Value(name, code, x, dyadic, sharp, scale, single, half)
+    fitted = "trend(" in code or any(it.fitted for it in inputs)
+    return Value(name, code, x, dyadic, sharp, scale, single, half, fitted)
 
 
 def draw_program(r, archives, dyadic, depth):

@@ -82,6 +82,13 @@ def grouped_arithmetic(r, v, values):
 
 
 @step()
+def standardise(r, v, _):
+    keys, dim = key(r, v)
+    mean, spread = (f"{v}.groupby({keys}).{name}({dim!r})" for name in ("mean", "std"))
+    return f"({v}.groupby({keys}) - {mean}).groupby({keys}) / ({spread} + 1)", BLURS
+
+
+@step()
 def look_up(r, v, values):
     """Grouped arithmetic with a table that has been through other steps, or is in memory."""
     tables = [(own, dim) for own in values for dim in own.x.dims if dim in COMPONENTS]
@@ -144,8 +151,8 @@ def coarsen(r, v, _):
     is_exact = all(v.x.sizes[dim] % length == 0 for dim, length in lengths.items())
     boundary = r.choice(["trim", "pad"] + ["exact"] * is_exact)
     call, kind = reduction(r, v, None)
-    if boundary == "pad" and any(own.dtype.kind != "f" for own in arrays(v.x).values()):
-        boundary = "trim"  # xarray's padding makes floats of integers, and objects of booleans.
+    if boundary == "pad" and any(own.dtype == object for own in arrays(v.x).values()):
+        boundary = "trim"  # Booleans with gaps are objects in xarray.
     return f"{v}.coarsen({lengths}, {boundary!r}, {r.choice(['left', 'right'])!r}){call}", kind
 
 

@@ -28,6 +28,11 @@ LISTED = {
     r"a dimension of one part, and another coordinate": "the name of a dimension along which it",
     r"cannot compute with the labels along .*StringDType": "along labels of text",
     r"must have either an index or no index": "the name of a dimension along which it",
+    r"booleans cannot be interpolated": "`interp` of booleans",
+    r"the base period has \d+ days, and needs a year": "a base period of less than a year",
+    r"of regions cannot change along": "cannot change with time",
+    r"cannot (be joined|concatenate): .*do not have a common DType": "or of different kinds",
+    r"does not have the array's labels along": "has labels where the array has none",
     r"has no distinct labels along": "by a dimension without labels",
     r"cannot group by the values of": "whose key holds NaN",
     r"`(subtract|negative)` is not defined for booleans": "subtracting or negating booleans",
@@ -41,6 +46,9 @@ def is_listed(refusal, program):
     if "this selects nothing" in refusal and not has_an_empty_part(program):
         return False
     if "has no steps between" in refusal and not has_uneven_times(program):
+        return False
+    dim = re.search(r"does not have the array's labels along '(\w+)'", refusal)
+    if dim and not any(dim[1] in {*own.x.dims} - {*own.x.coords} for own in program):
         return False
     return any(re.search(pattern, refusal) for pattern in LISTED)
 

@@ -59,7 +59,8 @@ def runs(x, name, dim, whole=None):
         return getattr(x, name)(dim)
     if not x.sizes[dim]:  # Only with cftime does xarray apply a function to an empty period.
         return x.sum(dim) * np.nan
-    ends = gaps(x, dim, x if whole is None else whole)
+    # Every true value is in a run, wherever runs end, so that count needs no clear step.
+    ends = [] if name == "count_in_runs" else gaps(x, dim, x if whole is None else whole)
 
     def of(series):
         lengths = run_lengths(np.insert(series, ends, False))

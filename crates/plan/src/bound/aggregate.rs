@@ -52,6 +52,15 @@ pub(super) fn bind(
     for dim in aggregate.over.iter().flatten().chain(grouped_dim) {
         check_dim(&input, dim)?;
     }
+    for array in input.iter().filter(|_| aggregate.is_total) {
+        let is_kept = |dim: &&String| !aggregate.over.iter().flatten().any(|over| over == *dim);
+        if let Some(dim) = array.schema.dim_names().find(is_kept) {
+            let problem =
+                format!("has `{dim}`, which the plan's reduction of all dimensions lacks");
+            let advice = "make the plan again from this source";
+            return Err(InvalidRequest::variable(&array.name(), problem, advice));
+        }
+    }
     let fitted: Vec<_> = input.iter().map(|array| fitted_to(graph, aggregate, array)).collect();
     // If no array has all the dimensions, reducing the first one says which it lacks.
     let fits_any = fitted.iter().flatten().any(|fitted| fitted == aggregate);
@@ -380,6 +389,9 @@ fn add_reduction(
     let input_encoding = Encoding { extreme_type: *extreme_type, ..input.encoding.clone() };
     let encoding = OutputArray::of(reduction, &input_encoding).encoding();
     let gives_label = reduction.spec().result == ResultType::Coordinate;
+    // Without skipping, an extreme of booleans is missing only where one of those is.
+    let inherits_its_gaps =
+        *min_count == MinCount::All && input.encoding.is_boolean && reduction.picks_a_value();
     let derivation = Derivation::Reduce {
         input: array.derivation,
         name: array.name(),
@@ -387,7 +399,7 @@ fn add_reduction(
         labels: label_origin(array, &dims[0]),
         dims,
         reduces_booleans: input.encoding.is_boolean,
-        may_leave_cells_empty: *min_count != MinCount::default()
+        may_leave_cells_empty: (*min_count != MinCount::default() && !inherits_its_gaps)
             || graph.has_empty_group(roles)
             || gives_label,
     };

@@ -354,6 +354,9 @@ pub struct Aggregate {
     /// The dimensions to reduce, at least one. If `None`, each array's time axis.
     #[serde(default)]
     pub over: Option<Vec<String>>,
+    /// Whether `over` stands for all dimensions, so that an array with another is refused.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_total: bool,
     /// What to compute for each cell and group. There is at least one.
     pub functions: Vec<FunctionCall>,
     /// A cell with fewer valid values than this is NaN.

@@ -119,9 +119,10 @@ impl Expr {
     }
 
     /// Whether the result has no missing value, whatever the inputs have. That holds for a comparison,
-    /// a test, and a cast to integers, which fails on one.
+    /// a test, a cast to booleans, for which one is true, and a cast to integers, which fails on one.
     pub fn is_never_missing(&self) -> bool {
-        let starts = ["greater", "less", "equal", "not_equal", "is", "int", "uint"];
+        let starts =
+            ["greater", "less", "equal", "not_equal", "is", "logical", "bool", "int", "uint"];
         matches!(self.0.last(), Some(Node::Call(name, _))
             if starts.iter().any(|start| name.starts_with(start)))
     }

@@ -60,7 +60,13 @@ pub(super) async fn objects(
             }
         };
         for coordinate in &mut *coordinates {
-            let encoded = coordinate.encode(window.as_ref())?;
+            let mut encoded = coordinate.encode(window.as_ref())?;
+            // Bounds may list a coordinate of the source whose name a variable has now.
+            if let Some(own) =
+                encoded.metadata.get_mut("attributes").and_then(|own| own.as_object_mut())
+            {
+                *own = attributes::without_coordinates(own, |name| data_names.contains(name));
+            }
             hierarchy.add_coordinate(&group, &coordinate.name, encoded)?;
         }
         split.extend(window.map(|(dim, _)| dim.as_str()));

@@ -1,0 +1,13 @@
+# 3064: Small finds of the random programs
+
+**Found by** the runs of [3050](3050-the-random-programs-avoid-less.md).
+
+| Seed | How it showed | Cause and fix | Test |
+|---|---|---|---|
+| 530002 | `differentiate` of unsigned or narrow integers failed the job. | The differences were taken in their type. They are floats, as in NumPy. | `test_a_slope_need_not_fit_the_type_of_its_integers` |
+| 520000 | A variable that was renamed to a former coordinate's name became a coordinate. | The bounds still listed that name. The writer takes it out. | `test_a_variable_with_the_name_of_a_former_coordinate_is_no_coordinate` |
+| 520011 | A Dataset or a concatenation lost a coordinate in a later reduction. | As in [2376](2376-coordinate-of-a-third-operand.md), but the conflict lay within another variable or part. The same fix applies there. | `test_a_coordinate_outlasts_the_conflict_within_another_variable_or_part` |
+| 550082 | `rename` refused the name of a coordinate that a conflict had removed. | The same. | `test_the_name_of_a_coordinate_that_a_conflict_has_removed_is_free` |
+| 550002 | `min` of booleans with `skipna=False` was float32. | It always got a mask. It now has one only if its input has. | `test_an_extreme_of_booleans_that_skips_nothing_is_boolean_unless_one_is_missing` |
+| 520006 | `concat` refused parts with another auxiliary coordinate. | xarray stops comparing at a coordinate that only one part has, so the order mattered. The common ones now come first. | `test_a_coordinate_that_only_the_first_part_has_hides_no_difference_in_another` |
+| 510086 | `concat` of two calendars with bounds ended in a `TypeError`. | Only labels without bounds were checked. | `test_parts_of_two_calendars_are_refused_also_if_they_have_bounds` |
