@@ -2,7 +2,11 @@
 
 import shutil
 
+import dask.array
+import numpy as np
+import pandas as pd
 import pytest
+import xarray as xr
 
 import gridshift
 from support.data.archives import weather, write
@@ -157,13 +161,11 @@ def test_corrected_years_are_overwritten_one_by_one_before_another_is_added(stor
     assert add(corrected.sel(time="2021"))
 
 
-@pytest.mark.xfail(reason="only one 0 and one 1 are sampled", raises=AssertionError)
 def test_other_flags_add_no_year(store, add):
     add(store("in.zarr", (YEARS > 280).astype("i1"), time=100).sel(time="2019"))
     assert not add(store("in.zarr", (YEARS > 200).astype("i1"), time=100).sel(time="2020"))
 
 
-@pytest.mark.xfail(reason="checksums depend on the tiles", raises=AssertionError)
 def test_an_equal_baseline_in_other_tiles_adds_a_year(store, add):
     def anomalies(year, **chunks):
         t2m = store("in.zarr", weather(1096, (40, 60)), **chunks)
@@ -172,3 +174,50 @@ def test_an_equal_baseline_in_other_tiles_adds_a_year(store, add):
 
     add(anomalies("2020", time=137))
     assert add(anomalies("2021", time=1096, lat=10, lon=10))
+
+
+def with_one_other_value(data):
+    other = data.fillna(0).copy(deep=True)
+    other["t2m"][400, 1, 2] += 0.001
+    return other
+
+
+OTHER_DATA = {
+    "one value": with_one_other_value,
+    "flipped": lambda data: data.fillna(0).roll(lon=1),
+    "a day late": lambda data: data.fillna(0).roll(time=1),
+    "masked": lambda data: data.fillna(0).where(data["lon"] != data["lon"][1]),
+    "stamped at noon": lambda data: data.assign_coords(time=data["time"] + np.timedelta64(12, "h")),
+}
+
+
+@pytest.mark.parametrize("change", OTHER_DATA)
+def test_each_year_of_one_request_knows_all_its_values(store, add, change):
+    assert add(store("in.zarr", YEARS.fillna(0), time=7).sel(time=slice("2020")))
+    other = OTHER_DATA[change](YEARS).sel(time=slice("2020", None))
+    assert not add(store("in.zarr", other, time=50, lat=3).sel(time="2021"))
+    same = YEARS.fillna(0).sel(time=slice("2020-02", None))
+    assert add(store("in.zarr", same, time=50, lat=3).sel(time="2021"))
+
+
+def test_a_year_is_compared_although_the_source_lacks_the_one_after_it(store, add):
+    assert add(store("in.zarr", YEARS, time=100).sel(time=slice("2020")))
+    other = (YEARS + 1).sel(time=YEARS["time"].dt.year != 2020)
+    assert not add(store("in.zarr", other, time=100).sel(time="2021"))
+
+
+def test_an_hourly_source_may_begin_and_end_within_a_day(store, add):
+    hours = YEARS.assign_coords(time=pd.date_range("2019-12-01 05:00", periods=1096, freq="h"))
+    assert add(store("in.zarr", hours.sel(time=slice("2019-12-31 11:00"))).sel(time="2019"))
+    assert add(store("in.zarr", hours.sel(time=slice("2019-12-09 07:00", None))).sel(time="2020"))
+
+
+def test_of_a_large_input_evenly_spread_chunks_are_compared(store, add):
+    def means(year, value, **chunks):
+        zeros = dask.array.zeros((731, 300, 400), dtype="f8", chunks=(-1, 50, -1))
+        data = xr.Dataset({"t2m": (("time", "y", "x"), zeros + value)}, {"time": YEARS.time[:731]})
+        return store("in.zarr", data, **chunks).sel(time=year).mean(["y", "x"])
+
+    assert add(means("2019", 1, time=17))
+    assert not add(means("2020", 2, time=17))
+    assert add(means("2020", 1, time=731, y=10))

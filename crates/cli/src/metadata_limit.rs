@@ -45,8 +45,6 @@ pub async fn within<T>(
     output: Output,
     reading: impl Future<Output = T>,
 ) -> T {
-    let words = last_words(&stall_failure(source), ExitState::Failed, output);
-    let _watchdog = stall_watchdog::start(move || exit_with(&words, ExitState::Failed));
     let before = getrlimit(Resource::Data);
     let default_bytes = || NodeOptions::defaults(1).memory_bytes.clamp(MIN_BYTES, MAX_BYTES);
     let bytes = before.current.unwrap_or_else(default_bytes);
@@ -57,6 +55,17 @@ pub async fn within<T>(
     abort_on_panics_at_the_limit();
     LIMIT_BYTES.store(limit, Relaxed);
     setrlimit(Resource::Data, Rlimit { current: Some(limit), ..before }).ok();
+    unless_stalled(source, output, reading).await
+}
+
+/// Awaits `reading`, which reads of `source`, under no limit. If it hangs, the process ends with an error.
+pub async fn unless_stalled<T>(
+    source: &impl Display,
+    output: Output,
+    reading: impl Future<Output = T>,
+) -> T {
+    let words = last_words(&stall_failure(source), ExitState::Failed, output);
+    let _watchdog = stall_watchdog::start(move || exit_with(&words, ExitState::Failed));
     Box::pin(reading).await
 }
 

@@ -3,7 +3,7 @@
 //!
 //! Each is named by a hash of what is read or computed. Equal names must have equal values.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use gridshift_grid::{Dataset, Input, Region, Variable, index::length};
 use gridshift_plan::{AbsentChunks, Origin, PhysicalPlan, Stage};
@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_64_with_seed};
 
 use crate::{
     Catalog, Error, Result, Source, SourceArray,
-    parts::{index_in_whole, outermost, time_of},
+    parts::{indices_read, time_of},
     read_chunks,
 };
 
@@ -76,52 +76,46 @@ pub(crate) fn write_table(
 /// By name, the sub-shuffles of `plan` that make each intermediate result of the source. Their manifests
 /// will have the checksums of its values.
 ///
-/// Each sub-shuffle has a name, which holds its input chunks. So has each whole stage, which holds only
-/// its reductions and dates, and so stays the same in a source that was rechunked (journal 2701).
+/// Each sub-shuffle has a name, which holds its input chunks. So has each whole stage: its [`baseline_name`].
 pub fn computed_baselines(dataset: &Dataset, plan: &PhysicalPlan) -> BTreeMap<String, Vec<u64>> {
     let (mut named, mut stage_names) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
     for index in 0..plan.sub_shuffles() {
         let sub_shuffle = plan.sub_shuffle(index);
-        let (stage, mut pipeline) = (plan.stage_of(&sub_shuffle), plan.pipeline_of(&sub_shuffle));
-        if pipeline.is_dependent() || stage.outputs.iter().all(|output| output.result.is_some()) {
-            continue;
-        }
+        let (number, stage) = (sub_shuffle.stage, plan.stage_of(&sub_shuffle));
+        let of_stage = stage_names.entry(number).or_insert_with(|| baseline_name(dataset, stage));
+        let Some(of_stage) = of_stage else { continue };
+        let mut pipeline = plan.pipeline_of(&sub_shuffle);
         if let Some(function) = &mut pipeline.program.function {
             function.code = function.code.identity();
         }
         let place = (&sub_shuffle.label, sub_shuffle.region(), sub_shuffle.geometry_hash());
         named.insert(hash(&(&pipeline, place, &stage.outputs)), vec![index]);
-        let of_stage = stage_names
-            .entry(sub_shuffle.stage)
-            .or_insert_with(|| hash(&(&pipeline.program.branches, extent_of(dataset, stage))));
         named.entry(of_stage.clone()).or_default().push(index);
     }
     named
 }
 
-/// The first and the last date that `stage` reads of each variable, and the shapes that it makes of them.
-fn extent_of(dataset: &Dataset, stage: &Stage) -> String {
-    let mut dates = BTreeMap::<_, BTreeSet<_>>::new();
-    for (input, ranges) in stage.indices_read() {
-        let Origin::Source { variable: part } = &input.origin else { continue };
-        let name = outermost(dataset, part);
-        let indices = || ranges.iter().map(|ranges| ranges.iter().cloned().flatten());
-        let corners: [Option<Vec<_>>; 2] =
-            [indices().map(Iterator::min).collect(), indices().map(Iterator::max).collect()];
-        let date = |corner| {
-            let (axis, times) = time_of(dataset, name)?;
-            Some(times.nanos_since_1970(index_in_whole(dataset, part, corner)?[axis]))
-        };
-        dates.entry(name).or_default().extend(corners.into_iter().flatten().filter_map(date));
+/// The name of what `stage` makes of the source for later stages, if it does. It holds only the reductions,
+/// the first and the last dates, and the shapes, and so stays the same in a rechunked source (journal 2701).
+pub(crate) fn baseline_name(dataset: &Dataset, stage: &Stage) -> Option<String> {
+    if stage.pipeline.is_dependent() || stage.outputs.iter().all(|output| output.result.is_some()) {
+        return None;
     }
-    let spans: Vec<_> = dates.iter().map(|(name, all)| (name, all.first(), all.last())).collect();
+    let spans = indices_read(dataset, stage).into_iter().map(|(name, (indices, _))| {
+        let ends = time_of(dataset, name).map(|(axis, times)| {
+            let dates = || indices[axis].iter().map(|&step| times.nanos_since_1970(step));
+            (dates().min(), dates().max())
+        });
+        (name, ends)
+    });
     let parts = stage.outputs.iter().flat_map(|output| &output.parts);
-    let shapes: Vec<_> = parts.map(|part| &part.shape).collect();
-    format!("{spans:?} {shapes:?} {:?}", stage.output_dims)
+    let (spans, shapes) = (Vec::from_iter(spans), Vec::from_iter(parts.map(|part| &part.shape)));
+    let extent = format!("{spans:?} {shapes:?} {:?}", stage.output_dims);
+    Some(hash(&(&stage.pipeline.program.branches, extent)))
 }
 
 /// The stored chunks of `variable` that overlap `region`.
-pub(crate) fn chunks_in(variable: &Variable, region: &Region) -> Vec<Input> {
+fn chunks_in(variable: &Variable, region: &Region) -> Vec<Input> {
     let mut chunks = vec![Input { index: Vec::new(), region: Region(Vec::new()) }];
     for (cuts, wanted) in variable.chunks.iter().zip(&region.0) {
         let overlaps =
@@ -174,6 +168,6 @@ fn position_in(region: &Region, chunk: &Region, mut offset: u64) -> Option<u64> 
     Some(position)
 }
 
-fn hash(value: &impl Serialize) -> String {
+pub(crate) fn hash(value: &impl Serialize) -> String {
     format!("{:016x}", xxh3_64(json!(value).to_string().as_bytes()))
 }

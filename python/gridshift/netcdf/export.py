@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import contextlib
 import importlib.util
-import itertools
 import json
 import os
 import re
@@ -22,7 +21,15 @@ from gridshift.engine.units import size
 from gridshift.errors import DestinationInUse, GridshiftError, RequestRefused
 from gridshift.escape import escape
 from gridshift.netcdf import contents, files, labels, numbers, trailer, writer
-from gridshift.netcdf.series import UNKNOWN, Origin, contradictions, origin_of, samples_of
+from gridshift.netcdf.series import (
+    UNKNOWN,
+    Origin,
+    by_file,
+    changed_input,
+    digests_of,
+    origin_of,
+    packed,
+)
 from gridshift.netcdf.staging import FIRST_STEP, Staging
 from gridshift.result.store import STORED_ARRAYS, StoredResult, planned_objects
 
@@ -67,7 +74,7 @@ class NetCdfExport:
         self._shape, self._overwrite, self._series = shape, overwrite, series
         self._memory_bytes = None if memory is None else parse_bytes(memory)
         self._is_pattern, self._origin = is_pattern(self._path.name), UNKNOWN
-        self._exits = contextlib.ExitStack()
+        self._exits, self._has_run = contextlib.ExitStack(), False
         self.staging = str(self._hidden("new"))
         self._staging, self._threads = Staging(plan), 1
         self.staged_plan = plan
@@ -103,8 +110,8 @@ class NetCdfExport:
         # If the source has changed since the job was planned, its baseline is not known.
         is_known = before.baselines.items() <= now.baselines.items()
         recipes = {*now.recipes} & {*before.recipes} if is_known else ()
-        samples = samples_of(self._source, self._plan) if self._is_pattern else {}
-        self._origin = now._replace(recipes=sorted(recipes), samples=samples)
+        self._origin, self._has_run = now._replace(recipes=sorted(recipes)), True
+        origins = self._record_inputs(parts) if self._is_pattern else {self._path: self._origin}
         unpacked = self._with_unpacked_ranges(dataset)
         try:
             shutil.rmtree(folder, ignore_errors=True)
@@ -113,7 +120,7 @@ class NetCdfExport:
                 copied = (
                     self._copy(part, folder / file.name, unpacked) for file, part in parts.items()
                 )
-                list(pool.map(self._seal, copied, parts))
+                list(pool.map(self._seal, copied, parts, map(origins.__getitem__, parts)))
             versions = {file: files.version_of(file) for file in parts}
             self._check(parts)
             for file, version in versions.items():
@@ -138,6 +145,21 @@ class NetCdfExport:
         finally:
             files.remove(folder)
         return list(map(str, parts))
+
+    def _record_inputs(self, parts: Mapping[Path, xr.Dataset]) -> dict[Path, Origin]:
+        """The origin of each file, with digests of what the source has in that file's period."""
+        inputs, bases = digests_of(self._source, self._plan)
+        self._origin = self._origin._replace(bases=bases)
+        first_dates = {file: labels.dates_of(part).min() for file, part in parts.items()}
+        starts = {
+            file: tuple(
+                getattr(date, field) if f"{{{field}}}" in self._path.name or field == "year" else 1
+                for field in ("year", "month", "day")
+            )
+            for file, date in first_dates.items()
+        }
+        shares = by_file(inputs, starts)
+        return {file: self._origin._replace(inputs=packed(shares[file])) for file in parts}
 
     def _with_unpacked_ranges(self, dataset: xr.Dataset) -> set[str]:
         """The variables whose valid range the engine takes for one of unpacked values."""
@@ -176,9 +198,9 @@ class NetCdfExport:
         # A scan may also read variables that it does not name.
         return rules.get(name, rules.get(None, next(iter(rules.values()))))
 
-    def _seal(self, new: Path, file: Path) -> None:
+    def _seal(self, new: Path, file: Path, origin: Origin) -> None:
         """Makes `new` ready to become `file`."""
-        trailer.append(new, self._origin)
+        trailer.append(new, origin)
         files.copy_permissions(file, new)
         files.keep_private(new, self.staging, file.parent)
         files.sync(new)
@@ -314,8 +336,8 @@ class NetCdfExport:
             problem = "are not known to be computed in the same way from the same source"
             if None in (self._series, theirs.series) and self._origin.has_the_recipe_of(theirs):
                 problem = "were computed with other values of a baseline or a mask"
-                # Samples are taken after the job, when only a computed baseline can still differ.
-                if self._origin.samples and self._origin.baselines.keys() - theirs.baselines.keys():
+                # After the job only a computed baseline can still differ.
+                if self._has_run and not self._origin.bases.keys() & theirs.bases.keys():
                     problem = f"either have a baseline in chunks that differ, or {problem}"
             raise DestinationInUse(
                 f"{self._path} has periods that {problem}, such as {file.name}\n  {advice}."
@@ -325,39 +347,29 @@ class NetCdfExport:
     def _check_is_of_the_same_data(
         self, kept: Mapping[Path, Origin], new: Collection[Path]
     ) -> None:
-        """Refuses to add a period if its neighbours were made of values that the source has not."""
-
-        def is_of_kept_file(sample: Mapping[str, Any]) -> bool:
-            date = map(int, sample["date"].split()[0].rsplit("-", 2))
-            return self._file_of(dict(zip(("year", "month", "day"), date, strict=True))) not in new
-
-        runs = itertools.pairwise(sorted({*kept, *new}))
-        neighbours = sorted(
-            {file for pair in runs if {*pair} - kept.keys() for file in pair if file in kept}
+        """Refuses to add a period if another was made of values that the source no longer has."""
+        order = {file: at for at, file in enumerate(sorted({*kept, *new}))}
+        ends = order[min(new)], order[max(new)]
+        nearest_first = sorted(kept, key=lambda file: min(abs(order[file] - end) for end in ends))
+        found = changed_input(
+            self._source, self._plan, {file: kept[file] for file in nearest_first}
         )
-        origins = []
-        for origin in map(kept.__getitem__, neighbours):
-            samples = {
-                name: [*filter(is_of_kept_file, own)] for name, own in origin.samples.items()
-            }
-            origins.append(origin._replace(samples=samples))
-        answers = contradictions(self._source, self._plan, origins)
-        for file, found in zip(neighbours, answers, strict=True):
-            if found is None:
-                continue
-            problem = (
-                f"{self._path} has periods that were computed from other data, such as "
-                f"{file.name}: the source now has other values of {escape(found[0])} for {found[1]}"
-            )
-            # Corrected periods may be replaced one after another.
-            if self._overwrite and all(map(os.path.exists, new)):
-                self._warn(f"{problem}. Write those again too.")
-                continue
-            name = escape(repr(kept[file].names()[0]))
-            raise DestinationInUse(
-                f"{problem}\n  Choose another name, or overwrite those first. If they belong "
-                f"together, give --series, or in Python series=, the name {name}."
-            )
+        if found is None:
+            return
+        file, variable, date = found
+        problem = (
+            f"{self._path} has periods that were computed from other data, such as "
+            f"{file.name}: the source now has other values of {escape(variable)} for {escape(date)}"
+        )
+        # Corrected periods may be replaced one after another.
+        if self._overwrite and all(map(os.path.exists, new)):
+            self._warn(f"{problem}. Write those again too.")
+            return
+        name = escape(repr(kept[file].names()[0]))
+        raise DestinationInUse(
+            f"{problem}\n  Choose another name, or overwrite those first. If they belong "
+            f"together, give --series, or in Python series=, the name {name}."
+        )
 
     def _hidden(self, purpose: str) -> Path:
         return self._path.with_name(f".{self._path.name}.gridshift-{purpose}")

@@ -13,15 +13,18 @@ import shutil
 import stat
 from collections.abc import Iterator
 from pathlib import Path
+from typing import TextIO
 
 from gridshift.engine.forks import close_in_forks, no_fork
 from gridshift.errors import DestinationInUse, RequestRefused
+from gridshift.escape import escape
 from gridshift.netcdf import trailer
 from gridshift.threads import in_thread
 
 _ACCESS_ACL = "system.posix_acl_access"
 _AT_FDCWD, _RENAME_EXCHANGE = -100, 2
 _DISPLACED = ".gridshift-displaced-"
+_LOCAL_LOCKS = frozenset({"localflock", "local_lock=flock", "local_lock=all"})
 _MAX_HELD_FILES = 128
 """Of a process's usual 1,024 descriptors."""
 _MIN_HELD_BYTES = 1 << 20
@@ -119,10 +122,36 @@ def locked(path: Path, dest: Path) -> Iterator[None]:
             ) from error
         if not is_ours:
             raise DestinationInUse(f"{dest} is being written by another command")
+        if _has_local_locks(path) and (other := _other_holder(path, lock)):
+            raise DestinationInUse(
+                f"{dest} is being written on {escape(other)}\n"
+                f"  If that command has ended, remove {path}."
+            )
         try:
             yield
         finally:
             path.unlink(missing_ok=True)
+
+
+def _has_local_locks(path: Path) -> bool:
+    """Whether a `flock` at the real `path` succeeds, and yet is unknown to other machines."""
+    found, longest = False, 0
+    with contextlib.suppress(OSError):
+        for line in os.fsdecode(Path("/proc/self/mounts").read_bytes()).splitlines():
+            _, folder, _, options, *_ = line.split(" ")
+            # Of several mounts on one folder the last counts.
+            if path.is_relative_to(folder.replace("\\040", " ")) and len(folder) >= longest:
+                found, longest = not _LOCAL_LOCKS.isdisjoint(options.split(",")), len(folder)
+    return found
+
+
+def _other_holder(path: Path, lock: TextIO) -> str | None:
+    """Adds this machine to the lock's file. Returns the one that did so first, if it is another."""
+    machine = os.uname().nodename
+    print(machine, file=lock, flush=True)
+    os.fsync(lock.fileno())
+    first = path.read_text(errors="replace").partition("\n")[0]
+    return None if first == machine else first
 
 
 def keep_private(file: Path, staging: str, folder: Path) -> None:

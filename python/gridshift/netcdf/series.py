@@ -2,15 +2,21 @@
 
 from __future__ import annotations
 
+import base64
+import bisect
 import hashlib
 import json
 import tempfile
+import zlib
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
+from pathlib import Path
 from typing import Any, NamedTuple
 
 import xarray as xr
 
 from gridshift import engine
+from gridshift.errors import DestinationInUse
 from gridshift.result.store import intermediate_checksums
 
 _DATA_SET_ATTRIBUTES = (
@@ -21,6 +27,12 @@ _DATA_SET_ATTRIBUTES = (
     "product_version",
 )
 """The global attributes by which CMIP6, CMIP5, CORDEX and ACDD tell data sets apart."""
+_DAYS_BEFORE_A_LABEL = 366
+
+Digests = dict[str, Any]
+"""An `InputDigests` of the engine: a digest for each day, of some cells of one variable."""
+Period = tuple[int, ...]
+"""A year, a month and a day."""
 
 
 class Origin(NamedTuple):
@@ -36,8 +48,10 @@ class Origin(NamedTuple):
     """Hashes of the values that other periods may use too, by their names (journal 1200)."""
     facts: Mapping[str, str] = {}
     """What the recipes leave out: which output has each name, and which data set the source is."""
-    samples: Mapping[str, list[dict[str, Any]]] = {}
-    """A few dated values of each variable that was read (journal 2700)."""
+    inputs: str = ""
+    """Digests of the source's values in the file's own period, by `packed` (journal 3100)."""
+    bases: Mapping[str, str] = {}
+    """By the name of a computed baseline, a hash of the source's values that it was made of."""
 
     def continues(self, other: Origin) -> bool:
         """Whether both belong to one series. Two names decide that, whatever the recipes are."""
@@ -45,7 +59,10 @@ class Origin(NamedTuple):
             return self.series == other.series
         if self.series in other.recipes or other.series in self.recipes:
             return True
-        return self.has_the_recipe_of(other) and _agree(self.baselines, other.baselines)
+        # Equal values of the source give an equal baseline, whatever tiles it was stored in.
+        proven = dict(self.bases.items() & other.bases.items())
+        open_to_doubt = {name: own for name, own in self.baselines.items() if name not in proven}
+        return self.has_the_recipe_of(other) and _agree(open_to_doubt, other.baselines)
 
     def has_the_recipe_of(self, other: Origin) -> bool:
         return not set(self.recipes).isdisjoint(other.recipes) and _agree(self.facts, other.facts)
@@ -83,19 +100,56 @@ def origin_of(
     return Origin(_hash(source, plan), recipes, series, baselines, facts)
 
 
-def samples_of(source: str, plan: str) -> Any:
-    """The `Origin.samples` of what `plan` reads of `source`."""
-    return engine.call("schema", source, "--samples", plan=plan)["samples"]
+def digests_of(source: str, plan: str) -> tuple[list[Digests], dict[str, str]]:
+    """The digests of what `plan` reads of `source` along time, and its `Origin.bases`."""
+    found = engine.call("schema", source, "--digests", plan=plan)
+    return found["inputs"], found["baselines"]
 
 
-def contradictions(source: str, plan: str, origins: Sequence[Origin]) -> Any:
-    """For each origin, a variable and a date for which `source` now has other values, or None."""
-    if not any(any(origin.samples.values()) for origin in origins):
-        return [None] * len(origins)
-    with tempfile.NamedTemporaryFile("w") as file:
-        json.dump([origin.samples for origin in origins], file)
-        file.flush()
-        return engine.call("schema", source, f"--compare={file.name}", plan=plan)["contradicted"]
+def packed(inputs: Sequence[Digests]) -> str:
+    return base64.b64encode(zlib.compress(json.dumps(inputs).encode())).decode()
+
+
+def by_file(inputs: Sequence[Digests], periods: Mapping[Path, Period]) -> dict[Path, list[Digests]]:
+    """Gives each day of `inputs` to the last of the files that had begun by then."""
+    files = sorted(periods, key=periods.__getitem__)
+    starts, shares = [periods[file] for file in files], {file: list[Digests]() for file in files}
+    for digests in inputs:
+        days = defaultdict(list)
+        for day in digests["days"]:
+            date = tuple(map(int, day["date"].rsplit("-", 2)))
+            days[bisect.bisect(starts, date) - 1].append(day)
+        # A period may be labelled by its end. What lies further back is a base period.
+        days[0][:0] = days.pop(-1, [])[-_DAYS_BEFORE_A_LABEL:]
+        for number, own in days.items():
+            shares[files[number]] += [digests | {"days": own}] if own else []
+    return shares
+
+
+def changed_input(
+    source: str, plan: str, origins: Mapping[Path, Origin]
+) -> tuple[Path, str, str] | None:
+    """The first file that was made of values which `source` no longer has, a variable and a day."""
+    earlier = [
+        (file, digests)
+        for file, origin in origins.items()
+        if origin.inputs
+        for digests in _unpacked(origin.inputs, file)
+    ]
+    if not earlier:
+        return None
+    with tempfile.NamedTemporaryFile("w") as listed:
+        json.dump([digests for _, digests in earlier], listed)
+        listed.flush()
+        found = engine.call("schema", source, f"--compare={listed.name}", plan=plan)["changed"]
+    return found and (earlier[found[0]][0], found[1], found[2])
+
+
+def _unpacked(inputs: str, file: Path) -> Any:
+    try:
+        return json.loads(zlib.decompress(base64.b64decode(inputs)))
+    except (ValueError, zlib.error):
+        raise DestinationInUse(f"{file} is damaged\n  Remove it, and write it again.") from None
 
 
 def _agree(first: Mapping[str, str], second: Mapping[str, str]) -> bool:

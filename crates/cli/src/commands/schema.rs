@@ -9,10 +9,10 @@ use anyhow::Result;
 use base64::{Engine, prelude::BASE64_STANDARD};
 use clap::Args;
 use gridshift_formats::{
-    CatalogQuery, Samples, computed_baselines, contradicted_sample, label_digests, local_files,
-    open_catalog, preview, stored_baselines, take_samples,
+    Catalog, CatalogQuery, InputDigests, changed_input, computed_baselines, digest_inputs,
+    label_digests, local_files, open_catalog, preview, stored_baselines,
 };
-use gridshift_plan::{PhysicalPlan, recipes};
+use gridshift_plan::{LogicalPlan, PhysicalPlan, recipes};
 use gridshift_storage::{Location, OsStores};
 use serde_json::json;
 
@@ -31,11 +31,11 @@ pub struct SchemaCommand {
     /// List the recipes and baselines by which a series of NetCDF files is continued, and nothing else
     #[arg(long, conflicts_with = "files")]
     recipes: bool,
-    /// List a few values of each variable that the request reads, and nothing else
+    /// List digests of the values that the request reads along time, and nothing else
     #[arg(long, conflicts_with_all = ["files", "recipes"])]
-    samples: bool,
-    /// Say only for each of the earlier samples in this file whether the source contradicts them
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["files", "recipes", "samples"])]
+    digests: bool,
+    /// Name only the first of the earlier digests in this file for which the source has other values
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["files", "recipes", "digests"])]
     compare: Option<PathBuf>,
     #[command(flatten)]
     request: RequestArgs,
@@ -43,7 +43,23 @@ pub struct SchemaCommand {
 
 impl SchemaCommand {
     pub async fn execute(self, output: Output) -> Result<ExitState> {
-        metadata_limit::within(&self.source.to_string(), output, self.answer(output)).await
+        let source = self.source.to_string();
+        if !self.digests && self.compare.is_none() {
+            return metadata_limit::within(&source, output, self.answer(output)).await;
+        }
+        let opening = async { open(&self.source, &self.request.into_plan(&self.source)?).await };
+        let (catalog, plan) = metadata_limit::within(&source, output, opening).await?;
+        // A chunk may be larger than the limit on metadata.
+        let reading = tokio::task::spawn_blocking(move || -> Result<_> {
+            let Some(file) = self.compare else {
+                return Ok(json!(digest_inputs(&OsStores, &*catalog, &plan)?));
+            };
+            let earlier: Vec<InputDigests> = serde_json::from_slice(&std::fs::read(file)?)?;
+            Ok(json!({ "changed": changed_input(&OsStores, &*catalog, &earlier)? }))
+        });
+        let answer = metadata_limit::unless_stalled(&source, output, reading).await??;
+        output.answer(&answer, &answer);
+        Ok(ExitState::Done)
     }
 
     async fn answer(self, output: Output) -> Result<ExitState> {
@@ -56,29 +72,7 @@ impl SchemaCommand {
             output.answer(&json!({ "files": files }), files.join("\n"));
             return Ok(ExitState::Done);
         }
-        let mut query = CatalogQuery::from(&request);
-        // Nothing is computed, and a later selection may yet avoid the gaps.
-        query.sources_with_gaps =
-            query.other_sources.keys().cloned().map(Some).chain([None]).collect();
-        let catalog = open_catalog(&OsStores, &self.source, &query).await?;
-        let plan = PhysicalPlan::new(catalog.dataset(), &request)?;
-        if self.samples {
-            let read = move || take_samples(&OsStores, &*catalog, &plan);
-            let answer = json!({ "samples": tokio::task::spawn_blocking(read).await?? });
-            output.answer(&answer, &answer);
-            return Ok(ExitState::Done);
-        }
-        if let Some(file) = &self.compare {
-            let all: Vec<Samples> = serde_json::from_slice(&std::fs::read(file)?)?;
-            let compare = move || -> gridshift_formats::Result<Vec<_>> {
-                all.iter()
-                    .map(|samples| contradicted_sample(&OsStores, &*catalog, samples))
-                    .collect()
-            };
-            let answer = json!({ "contradicted": tokio::task::spawn_blocking(compare).await?? });
-            output.answer(&answer, &answer);
-            return Ok(ExitState::Done);
-        }
+        let (catalog, plan) = open(&self.source, &request).await?;
         if self.recipes {
             let found = recipes(&self.source.to_string(), catalog.dataset(), &request)?;
             let computed = computed_baselines(catalog.dataset(), &plan);
@@ -96,6 +90,18 @@ impl SchemaCommand {
         output.answer(&schema, "the schema is printed only with --json");
         Ok(ExitState::Done)
     }
+}
+
+async fn open(
+    source: &Location,
+    request: &LogicalPlan,
+) -> Result<(Box<dyn Catalog>, PhysicalPlan)> {
+    let mut query = CatalogQuery::from(request);
+    // Nothing is computed, and a later selection may yet avoid the gaps.
+    query.sources_with_gaps = query.other_sources.keys().cloned().map(Some).chain([None]).collect();
+    let catalog = open_catalog(&OsStores, source, &query).await?;
+    let plan = PhysicalPlan::new(catalog.dataset(), request)?;
+    Ok((catalog, plan))
 }
 
 /// The `objects` of a result by their keys, in a form that JSON can hold.

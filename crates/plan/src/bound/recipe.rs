@@ -131,10 +131,10 @@ impl<'a> Hasher<'a> {
                     of_inputs[0]
                 }
                 Operator::Relabel(Relabel { change: Change::Assign(names), .. })
-                    if let Some(conversion) = self.calendar_conversion(id, names) =>
+                    if let Some((conversion, taken)) = self.calendar_conversion(id, names) =>
                 {
-                    open.retain(|&at| at != inputs[0] || !self.drops_only_odd_days(at));
-                    hash(&(conversion, of_inputs[0]))
+                    open.retain(|&at| at != taken || !self.drops_only_odd_days(at, id));
+                    hash(&(conversion, hashes[taken]))
                 }
                 _ => {
                     let (times, covered) = self.times_used(id, operator, &open);
@@ -164,21 +164,20 @@ impl<'a> Hasher<'a> {
     }
 
     /// What the operator `id` does by assigning the coordinates `names`, if that only gives each step
-    /// a date of the same year in another calendar, as `convert_calendar` does (journal 2709).
-    fn calendar_conversion(self, id: OperatorId, names: &[String]) -> Option<Value> {
+    /// a date of the same year in another calendar, as `convert_calendar` does (journals 2709, 3101).
+    /// Also returns the operator that yields the steps which are kept.
+    fn calendar_conversion(self, id: OperatorId, names: &[String]) -> Option<(Value, OperatorId)> {
         let operator = &self.plan.operators()[id];
-        // A node keeps its old labels until an operator needs the new ones.
-        let shown = |at: OperatorId| {
-            let array =
-                self.yielded[at].iter().find(|array| array.shown_dim(self.time).is_some())?;
-            let axis = array.axis(self.graph, array.shown_dim(self.time)?)?;
-            Some(Steps { times: self.graph.times(axis)?, range: axis.range.clone() })
-        };
-        let (old, new) = (shown(operator.inputs()[0])?, shown(id)?);
-        let pairs = || old.iter().zip(new.iter());
+        let padded = self.before_padding(operator.inputs()[0]);
+        let taken = padded.unwrap_or(operator.inputs()[0]);
+        let (old, new) = (self.shown_steps(taken)?, self.shown_steps(id)?);
+        let repeated = if padded.is_some() { old.repeated() } else { BTreeSet::new() };
+        let pairs =
+            || old.iter().zip(new.iter()).filter(|(old, _)| !repeated.contains(&old.nanos()));
+        let keeps_dates = pairs().all(|(old, new)| old.day() == new.day());
         let place = |step: Step| (step.year(), step.nanos().rem_euclid(DAY_NANOS));
         if !names.iter().any(|name| self.is_time(name))
-            || old.times.has_calendar_of(new.times)
+            || !keeps_dates && old.times.has_calendar_of(new.times)
             || pairs().any(|(old, new)| place(old) != place(new))
         {
             return None;
@@ -186,17 +185,51 @@ impl<'a> Hasher<'a> {
         // These years tell all calendars apart.
         let calendar = [1500, 1900, 2000]
             .map(|year| new.times.periods_within(Period::Year, year, Period::Day));
-        let keeps_dates = pairs().all(|(old, new)| old.day() == new.day());
-        Some(json!([self.parameters(id, operator)?, calendar, keeps_dates]))
+        Some((json!([self.parameters(id, operator)?, calendar, keeps_dates]), taken))
     }
 
-    /// Whether the operator `id` selects all steps but for those on days that some calendars lack.
-    fn drops_only_odd_days(self, id: OperatorId) -> bool {
+    /// The operator that repeats neighbours of the dates that only a new calendar has, if the operator
+    /// `id` only yields its steps with NaN for those, as for `convert_calendar(missing=np.nan)`.
+    fn before_padding(self, id: OperatorId) -> Option<OperatorId> {
+        let operators = self.plan.operators();
+        let [masked, taken] = operators[id].inputs()[..] else { return None };
+        let [input, mask] = operators[masked].inputs()[..] else { return None };
+        let expression = |at: OperatorId| json!(operators[at])["expr"].take();
+        let masking = json!([
+            {"input": 0}, {"input": 1}, {"constant": "nan"}, {"call": ["where", [1, 0, 2]]}
+        ]);
+        let is_padding = input == taken
+            && matches!(operators[mask], Operator::Literal(_))
+            && (expression(id), expression(masked)) == (json!([{"input": 0}]), masking)
+            && self.only_selects_times(&operators[taken])
+            && !self.shown_steps(taken)?.repeated().is_empty();
+        is_padding.then_some(taken)
+    }
+
+    /// The dates that the operator `id` shows. A node keeps its old ones until an operator needs the new ones.
+    fn shown_steps(self, id: OperatorId) -> Option<Steps<'a>> {
+        let array = self.yielded[id].iter().find(|array| array.shown_dim(self.time).is_some())?;
+        let axis = array.axis(self.graph, array.shown_dim(self.time)?)?;
+        Some(Steps { times: self.graph.times(axis)?, range: axis.range.clone() })
+    }
+
+    /// Whether the operator `id` selects all steps but for those on days that some calendars lack. If the
+    /// `conversion` moves dates, it may drop any of the six days by which two calendars' years can differ.
+    fn drops_only_odd_days(self, id: OperatorId, conversion: OperatorId) -> bool {
         let operator = &self.plan.operators()[id];
-        let is_common = |step: &Step| !matches!(step.day(), None | Some([2, 30] | [_, 31]));
-        let common =
-            |at| self.steps_of(at).pop().map(|steps| steps.iter().filter(is_common).count());
-        self.only_selects_times(operator) && common(id) == common(operator.inputs()[0])
+        if !self.only_selects_times(operator) {
+            return false;
+        }
+        let all = [operator.inputs()[0], id, conversion].map(|at| self.shown_steps(at));
+        let [Some(before), Some(kept), Some(new)] = all else { return false };
+        let instants: BTreeSet<_> = kept.iter().map(Step::nanos).collect();
+        let mut dropped = BTreeMap::<_, BTreeSet<_>>::new();
+        for step in before.iter().filter(|step| !instants.contains(&step.nanos())) {
+            dropped.entry(step.year()).or_default().insert(step.day());
+        }
+        let moves_dates = kept.iter().zip(new.iter()).any(|(old, new)| old.day() != new.day());
+        let is_odd = |day: &Option<CalendarDay>| matches!(day, None | Some([2, 30] | [_, 31]));
+        dropped.values().all(|days| days.iter().all(is_odd) || moves_dates && days.len() <= 6)
     }
 
     /// What the operator `id` does, alike from the command line and from Python, with the names and
@@ -388,6 +421,12 @@ impl<'a> Steps<'a> {
     /// The periods of these dates, and how many dates each holds.
     fn resample(&self, how: &Resampling) -> Option<(PeriodLabels, AxisChunks)> {
         self.times.resample(how, &self.range, MAX_TILES_PER_AXIS).ok()
+    }
+
+    /// The instants that occur more than once.
+    fn repeated(&self) -> BTreeSet<i128> {
+        let mut seen = BTreeSet::new();
+        self.iter().map(Step::nanos).filter(|&nanos| !seen.insert(nanos)).collect()
     }
 
     fn iter(&self) -> impl Iterator<Item = Step<'a>> {

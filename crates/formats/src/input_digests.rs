@@ -1,0 +1,434 @@
+//! Digests of the values that a plan reads, day by day. A later request computes them again, to tell
+//! whether the source's name still stands for the same data (journal 3100).
+//!
+//! A digest depends on dates, cells and values, so a source may be copied, rechunked, extended or shortened.
+//! Any other value changes it. Only if the source was packed anew are values compared within their rounding,
+//! by a random projection: a sum with pseudo-random weights.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
+
+use gridshift_grid::{AxisChunks, Dataset, Encoding, Input, Period, Region, Times, index::length};
+use gridshift_plan::{AbsentChunks, PhysicalPlan, split_qualified_name};
+use gridshift_storage::{StoreProvider, Version};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::{
+    Catalog, Result, SourceArray,
+    baselines::{baseline_name, hash, write_table},
+    cf::decode::masked_value,
+    parts::{Indices, TaggedPart, indices_read, time_of},
+    read_chunks,
+};
+
+/// The client reads about this much of a variable. Of a larger input it takes evenly spread chunks.
+const MAX_READ_BYTES: u64 = 256 << 20;
+/// By Hoeffding's inequality, rounding moves a projection further than this many times the root of
+/// its summed squares once in 10^10 days.
+const MAX_ROUNDINGS: f64 = 7.0;
+
+/// The digests of some cells of one variable.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InputDigests {
+    variable: String,
+    /// The ranges of indices along each axis other than time.
+    cells: Vec<Vec<[u64; 2]>>,
+    days: Vec<Day>,
+}
+
+/// Evenly spaced steps of one day.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Day {
+    date: String,
+    /// The first step in seconds since 1970, the seconds to the next, and the number of steps.
+    steps: [i64; 3],
+    #[serde(flatten)]
+    digest: Digest,
+}
+
+impl Day {
+    fn seconds(&self) -> impl Iterator<Item = i64> {
+        let [first, distance, count] = self.steps;
+        (0..count.min(86_401)).map(move |at| first.wrapping_add(at.wrapping_mul(distance)))
+    }
+}
+
+/// Each field is a sum over the elements that have a value, so their order does not matter.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Digest {
+    count: u64,
+    checksum: u64,
+    /// Hashes of the types and the packing in which the values were stored.
+    packing: u64,
+    projection: f64,
+    /// The squares of the most by which storing may have changed each value.
+    rounding: f64,
+    #[serde(skip)]
+    lacks_chunks: bool,
+}
+
+impl Digest {
+    /// Whether `now` has the same values. `None` if either has none, or the source has lost some.
+    fn agrees_with(&self, now: &Self) -> Option<bool> {
+        if self.count == 0 || now.count == 0 || now.lacks_chunks && now.count < self.count {
+            return None;
+        }
+        let tolerance = MAX_ROUNDINGS * (self.rounding.sqrt() + now.rounding.sqrt());
+        let is_repacked = self.packing != now.packing
+            && self.count == now.count
+            && (self.projection - now.projection).abs() <= tolerance;
+        Some(self.checksum == now.checksum || is_repacked)
+    }
+}
+
+/// What a plan reads along time.
+#[derive(Default, Serialize)]
+pub struct DigestedInputs {
+    inputs: Vec<InputDigests>,
+    /// By the name of a computed baseline, a hash of the values that it is made of, if all were read.
+    baselines: BTreeMap<String, String>,
+}
+
+/// Digests the elements that `plan` reads of each variable with dates. Blocks while it reads them.
+pub fn digest_inputs(
+    stores: &dyn StoreProvider,
+    catalog: &dyn Catalog,
+    plan: &PhysicalPlan,
+) -> Result<DigestedInputs> {
+    let (dataset, mut all) = (catalog.dataset(), DigestedInputs::default());
+    let mut known = BTreeMap::new();
+    for stage in plan.stages() {
+        let mut checksums = Vec::new();
+        for (name, (indices, part)) in indices_read(dataset, stage) {
+            let Some(time) = time_of(dataset, name) else { continue };
+            if catalog.array(part).is_attached() {
+                continue;
+            }
+            let key = hash(&(name, &indices));
+            if !known.contains_key(&key) {
+                let variable = DatedVariable::new(dataset, name, time);
+                let (mut digests, is_whole) = variable.affordable_days(&indices);
+                let found = read(stores, catalog, variable.parts(&digests), digests.days.len())?;
+                digests.days.iter_mut().zip(&found).for_each(|(day, own)| day.digest = *own);
+                let sum = found.iter().fold(0_u64, |sum, day| sum.wrapping_add(day.checksum));
+                known.insert(key.clone(), is_whole.then_some((name, sum)));
+                all.inputs.push(digests);
+            }
+            checksums.push(known[&key]);
+        }
+        if let Some(checksums) = checksums.into_iter().collect::<Option<Vec<_>>>()
+            && let Some(name) = baseline_name(dataset, stage)
+        {
+            all.baselines.insert(name, hash(&checksums));
+        }
+    }
+    Ok(all)
+}
+
+/// The first of the `earlier` digests for which the source now has other values: its number, its variable
+/// and a date. Those that would pass the limit on reads are left out, once their variable has been compared.
+/// Blocks while it reads.
+pub fn changed_input(
+    stores: &dyn StoreProvider,
+    catalog: &dyn Catalog,
+    earlier: &[InputDigests],
+) -> Result<Option<(usize, String, String)>> {
+    let (dataset, mut variables) = (catalog.dataset(), BTreeMap::new());
+    for (number, digests) in earlier.iter().enumerate() {
+        let name = &digests.variable;
+        let Some(time) = time_of(dataset, name) else { continue };
+        let (variable, compared_bytes) =
+            variables.entry(name).or_insert_with(|| (DatedVariable::new(dataset, name, time), 0));
+        let changed = |day: &Day| (number, split_qualified_name(name).1.into(), day.date.clone());
+        if !variable.has_cells(digests) {
+            continue;
+        }
+        if variable.has_only_other_steps(digests) {
+            return Ok(digests.days.first().map(changed));
+        }
+        let parts = variable.parts(digests);
+        let bytes = bytes_of(dataset, &parts);
+        if *compared_bytes > 0 && bytes.saturating_add(*compared_bytes) > MAX_READ_BYTES {
+            continue;
+        }
+        let found = read(stores, catalog, parts, digests.days.len())?;
+        let verdicts = digests.days.iter().zip(&found);
+        let verdicts: Vec<_> =
+            verdicts.filter_map(|(day, now)| Some((day, day.digest.agrees_with(now)?))).collect();
+        if let Some((day, _)) = verdicts.iter().find(|(_, agrees)| !agrees) {
+            return Ok(Some(changed(day)));
+        }
+        *compared_bytes += if verdicts.is_empty() { 0 } else { bytes };
+    }
+    Ok(None)
+}
+
+/// What an index along one axis adds to the hash of an element's place, and to the number of its day.
+#[derive(Clone, Copy, Default)]
+struct Tag {
+    place: u64,
+    day: usize,
+}
+
+impl Tag {
+    fn plus(self, other: &Self) -> Self {
+        Self { place: self.place.wrapping_add(other.place), day: self.day + other.day }
+    }
+}
+
+type Part<'a> = TaggedPart<'a, Tag>;
+
+struct DatedVariable<'a> {
+    dataset: &'a Dataset,
+    name: &'a str,
+    time_axis: usize,
+    times: &'a Times,
+    /// The time of each step in seconds since 1970, and its index.
+    steps: BTreeSet<(i64, u64)>,
+}
+
+impl<'a> DatedVariable<'a> {
+    fn new(dataset: &'a Dataset, name: &'a str, (time_axis, times): (usize, &'a Times)) -> Self {
+        let steps = (0..times.count()).map(|step| (seconds_of(times, step), step)).collect();
+        Self { dataset, name, time_axis, times, steps }
+    }
+
+    fn steps_at(&self, seconds: i64) -> impl Iterator<Item = u64> {
+        self.steps.range((seconds, 0)..=(seconds, u64::MAX)).map(|&(_, step)| step)
+    }
+
+    fn has_cells(&self, digests: &InputDigests) -> bool {
+        let mut shape = self.dataset.variables[self.name].shape.clone();
+        shape.remove(self.time_axis);
+        let fits = |(ranges, len): (&Vec<[u64; 2]>, &u64)| ranges.iter().all(|[_, end]| end <= len);
+        shape.len() == digests.cells.len() && digests.cells.iter().zip(&shape).all(fits)
+    }
+
+    /// Whether the variable covers the time of `digests` with other steps, as with means that are stamped at noon.
+    fn has_only_other_steps(&self, digests: &InputDigests) -> bool {
+        let all: BTreeSet<_> = digests.days.iter().flat_map(Day::seconds).collect();
+        let Some((&first, &last)) = all.first().zip(all.last()) else { return false };
+        self.steps.range((first, 0)..=(last, 0)).nth(1).is_some()
+            && all.iter().all(|&seconds| self.steps_at(seconds).next().is_none())
+    }
+
+    /// The days and cells of `indices`, without digests. If those take too much reading, they are the ones
+    /// in evenly spread chunks. Also says whether they are all.
+    fn affordable_days(&self, indices: &Indices) -> (InputDigests, bool) {
+        let by_chunk = |(indices, cuts): (&BTreeSet<u64>, &AxisChunks)| {
+            let indices = Vec::from_iter(indices.iter().copied());
+            let groups = indices.chunk_by(|a, b| cuts.chunk_at(*a) == cuts.chunk_at(*b));
+            groups.map(<[u64]>::to_vec).collect::<Vec<_>>()
+        };
+        let chunks = &self.dataset.variables[self.name].chunks;
+        let groups: Vec<_> = indices.iter().zip(chunks).map(by_chunk).collect();
+        let (mut counts, mut is_whole) = (Vec::from_iter(groups.iter().map(Vec::len)), true);
+        loop {
+            let spread = |(axis, groups): (usize, &Vec<Vec<u64>>)| {
+                let (count, len) = (counts[axis], groups.len());
+                // Later requests add periods beside the first and the last step.
+                let chosen = |at: usize| match axis == self.time_axis {
+                    true => (len - 1) - (count - 1 - at) * (len - 1) / (count - 1).max(1),
+                    false => (2 * at + 1) * len / (2 * count),
+                };
+                (0..count).flat_map(|at| &groups[chosen(at)]).copied().collect()
+            };
+            let days = self.days_of(groups.iter().enumerate().map(spread).collect());
+            let most = counts.iter_mut().max().expect("time is an axis");
+            if *most == 1 || bytes_of(self.dataset, &self.parts(&days)) <= MAX_READ_BYTES {
+                return (days, is_whole);
+            }
+            (*most, is_whole) = (most.div_ceil(2), false);
+        }
+    }
+
+    /// The days and cells of the ascending `indices` along each axis, without digests.
+    fn days_of(&self, mut indices: Vec<Vec<u64>>) -> InputDigests {
+        let steps = indices.remove(self.time_axis).into_iter();
+        let steps: BTreeMap<_, _> =
+            steps.map(|step| (seconds_of(self.times, step), step)).collect();
+        let mut days = Vec::<Day>::new();
+        for (seconds, step) in steps {
+            let date = self.times.period_label(Period::Day, step);
+            match days.last_mut().filter(|day| day.date == date).map(|day| &mut day.steps) {
+                Some([first, distance, count])
+                    if *count == 1 || *first + *distance * *count == seconds =>
+                {
+                    (*distance, *count) = ((seconds - *first) / *count, *count + 1);
+                }
+                _ => days.push(Day { date, steps: [seconds, 0, 1], digest: Digest::default() }),
+            }
+        }
+        let ranges = |indices: &Vec<u64>| {
+            let runs = indices.chunk_by(|a, b| a + 1 == *b);
+            runs.map(|run| [run[0], run[0] + run.len() as u64]).collect()
+        };
+        InputDigests {
+            variable: self.name.into(),
+            cells: indices.iter().map(ranges).collect(),
+            days,
+        }
+    }
+
+    /// The stored elements of those days of `digests` of which the variable has all steps.
+    fn parts(&self, digests: &InputDigests) -> Vec<Part<'a>> {
+        let along = |(axis, ranges): (u64, &Vec<[u64; 2]>)| {
+            let indices = ranges.iter().flat_map(|&[start, end]| start..end);
+            indices.map(|at| (at, Tag { place: mix(at, axis), day: 0 })).collect()
+        };
+        let mut axes: Vec<Vec<_>> = (1..).zip(&digests.cells).map(along).collect();
+        let mut steps = Vec::new();
+        for (day, own) in digests.days.iter().enumerate() {
+            if own.seconds().all(|seconds| self.steps_at(seconds).next().is_some()) {
+                for seconds in own.seconds() {
+                    let tag = Tag { place: mix(seconds.cast_unsigned(), 0), day };
+                    steps.extend(self.steps_at(seconds).map(|step| (step, tag)));
+                }
+            }
+        }
+        if steps.is_empty() {
+            return Vec::new();
+        }
+        axes.insert(self.time_axis, steps);
+        TaggedPart { name: self.name, axes, outer: Vec::new() }.split(self.dataset)
+    }
+}
+
+/// The time of `step` to the nearest second, so that it does not depend on the units in which it is stored.
+fn seconds_of(times: &Times, step: u64) -> i64 {
+    (times.nanos_since_1970(step) + 500_000_000).div_euclid(1_000_000_000) as i64
+}
+
+fn mix(number: u64, seed: u64) -> u64 {
+    xxh3_64_with_seed(&number.to_le_bytes(), seed)
+}
+
+/// The indices of a part along one axis that lie in one chunk.
+struct Slab {
+    chunk: u64,
+    stored: Range<u64>,
+    indices: Vec<(u64, Tag)>,
+}
+
+fn slabs_of(dataset: &Dataset, part: &Part) -> Vec<Vec<Slab>> {
+    let along =
+        part.axes.iter().zip(&dataset.variables[part.name].chunks).map(|(indices, cuts)| {
+            let mut by_chunk = BTreeMap::<_, Vec<_>>::new();
+            for &(at, tag) in indices {
+                by_chunk.entry(cuts.chunk_at(at)).or_default().push((at, tag));
+            }
+            let slab = |(chunk, indices)| Slab { chunk, stored: cuts.range(chunk), indices };
+            by_chunk.into_iter().map(slab).collect()
+        });
+    along.collect()
+}
+
+/// The decoded size of the chunks that hold `parts`.
+fn bytes_of(dataset: &Dataset, parts: &[Part]) -> u64 {
+    let bytes = parts.iter().map(|part| {
+        let width = dataset.variables[part.name].encoding.dtype.bytes() as u64;
+        let along = |slabs: Vec<Slab>| slabs.iter().map(|slab| length(&slab.stored)).sum();
+        slabs_of(dataset, part).into_iter().map(along).fold(width, u64::saturating_mul)
+    });
+    bytes.fold(0, u64::saturating_add)
+}
+
+/// The digest of each of the `days` that `parts` are tagged with.
+fn read(
+    stores: &dyn StoreProvider,
+    catalog: &dyn Catalog,
+    parts: Vec<Part>,
+    days: usize,
+) -> Result<Vec<Digest>> {
+    let (dataset, mut digests) = (catalog.dataset(), vec![Digest::default(); days]);
+    for part in parts {
+        let (slabs, encoding) = (slabs_of(dataset, &part), &dataset.variables[part.name].encoding);
+        let all = Region(part.axes.iter().map(|indices| span_of(indices)).collect());
+        let mut array = catalog.array(part.name);
+        let _table_folder = write_table(stores, &mut array, &all)?;
+        let source = array.open(stores, AbsentChunks::Fill)?;
+        for place in ndarray::indices(Vec::from_iter(slabs.iter().map(Vec::len))) {
+            let slabs: Vec<_> =
+                slabs.iter().enumerate().map(|(axis, own)| &own[place[axis]]).collect();
+            let chunk = Input {
+                index: slabs.iter().map(|slab| slab.chunk).collect(),
+                region: Region(slabs.iter().map(|slab| slab.stored.clone()).collect()),
+            };
+            let wanted = Region(slabs.iter().map(|slab| span_of(&slab.indices)).collect());
+            let input = source.narrow(chunk, &wanted);
+            let len = input.region.elements() as usize * encoding.dtype.bytes();
+            // Readers write whole elements, so the buffer is aligned for the widest.
+            let mut words = vec![0_u64; len.div_ceil(8)];
+            let bytes = &mut bytemuck::cast_slice_mut(&mut words)[..len];
+            let versions = read_chunks(&*source, std::slice::from_ref(&input), bytes, len)?;
+            let packing = match &array {
+                SourceArray::NetCdf(files) => files.array.packing_of(&input.region),
+                _ => None,
+            };
+            let stored = Stored::new(encoding, packing, versions == [Version::ABSENT]);
+            let tag = part.outer.iter().fold(Tag::default(), Tag::plus);
+            stored.add(bytes, (&slabs, &input.region.0), tag, &mut digests);
+        }
+    }
+    Ok(digests)
+}
+
+fn span_of(indices: &[(u64, Tag)]) -> Range<u64> {
+    let all = || indices.iter().map(|&(at, _)| at);
+    all().min().unwrap_or(0)..all().max().map_or(0, |last| last + 1)
+}
+
+/// How the values of one chunk are stored.
+struct Stored<'a> {
+    encoding: &'a Encoding,
+    packing: u64,
+    /// The distance of two neighbouring values, if they are packed into integers.
+    step: f64,
+    is_absent: bool,
+}
+
+impl<'a> Stored<'a> {
+    /// `own` is the packing of the chunk's file, if the reader has already unpacked it.
+    fn new(encoding: &'a Encoding, own: Option<&Encoding>, is_absent: bool) -> Self {
+        let Encoding { dtype, scale, offset, .. } = own.unwrap_or(encoding);
+        let described = serde_json::json!([dtype, scale, offset, encoding.decoded]).to_string();
+        let step = scale.filter(|_| !dtype.is_float()).unwrap_or(0.0).abs();
+        Self { encoding, packing: xxh3_64_with_seed(described.as_bytes(), 0), step, is_absent }
+    }
+
+    /// Adds the elements in `slabs` to the digests of their days. `bytes` has the elements of the ranges `held`.
+    fn add(
+        &self,
+        bytes: &[u8],
+        (slabs, held): (&[&Slab], &[Range<u64>]),
+        tag: Tag,
+        to: &mut [Digest],
+    ) {
+        let Some((slab, range)) = slabs.first().zip(held.first()) else {
+            return self.add_value(masked_value(self.encoding, bytes), tag.place, &mut to[tag.day]);
+        };
+        let stride = bytes.len() / length(range) as usize;
+        for (at, own) in &slab.indices {
+            let inner = &bytes[(at - range.start) as usize * stride..][..stride];
+            self.add(inner, (&slabs[1..], &held[1..]), tag.plus(own), to);
+        }
+    }
+
+    fn add_value(&self, value: f64, place: u64, digest: &mut Digest) {
+        digest.lacks_chunks |= self.is_absent;
+        if value.is_nan() {
+            return;
+        }
+        digest.count += 1;
+        digest.checksum = digest.checksum.wrapping_add(mix(value.to_bits(), place));
+        digest.packing = digest.packing.wrapping_add(self.packing);
+        // JSON has no infinities, so the sums must stay finite.
+        let value = value.clamp(f32::MIN.into(), f32::MAX.into());
+        let weight = mix(place, 0).cast_signed() as f64 / i64::MAX as f64;
+        digest.projection += weight * value;
+        digest.rounding += (self.step / 2.0 + value.abs() * f64::from(f32::EPSILON)).powi(2);
+    }
+}
