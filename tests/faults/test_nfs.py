@@ -1,6 +1,9 @@
 """NFS must hide neither a fence nor a changed source. Only the table of mounts is NFS here."""
 
+import os
+import shlex
 import shutil
+import sys
 
 import pytest
 
@@ -73,11 +76,31 @@ def test_a_rerun_takes_no_version_of_an_input_from_the_cache_of_attributes(new_c
         assert f'"{chunk_path(source, step)}", AT_STATX_FORCE_SYNC' in calls.read_text()
 
 
-@pytest.mark.xfail(reason="an export trusts flock alone", raises=AssertionError)
-def test_no_netcdf_is_written_under_the_local_lock_of_another_machine(share):
-    (lock := share / ".out.nc.gridshift-lock").write_text("elsewhere\n")
+@pytest.mark.parametrize(
+    ("options", "holder", "is_refused"),
+    [
+        ("local_lock=all", "elsewhere", True),
+        ("localflock", "elsewhere", True),
+        ("local_lock=all", os.uname().nodename, False),
+        ("local_lock=none", "elsewhere", False),
+    ],
+    ids=["nfs", "lustre", "killed here", "killed under a real lock"],
+)
+def test_no_netcdf_is_written_under_the_local_lock_of_another_machine(
+    share, monkeypatch, options, holder, is_refused
+):
+    # The lock is taken by the child that writes NetCDF, so that must find the mount.
+    wrapper = mounted(share, f"rw,lookupcache=pos,{options}")
+    python = share.with_name("python")
+    python.write_text(f'#!/bin/sh\nexec {shlex.join([*wrapper, sys.executable])} "$@"\n')
+    python.chmod(0o755)
+    monkeypatch.setenv("GRIDSHIFT_PYTHON", str(python))
+    (lock := share / ".out.nc.gridshift-lock").write_text(f"{holder}\n")
     request = ("run", SOURCE, share / "out.nc", *MEAN)
-    wrapper = mounted(share, "rw,lookupcache=pos,local_lock=all")
-    assert "elsewhere" in str(gridshift(*request, wrapper=wrapper, status=None).get("error"))
-    lock.unlink()
-    gridshift(*request, wrapper=wrapper)
+    if is_refused:
+        for _ in range(2):
+            assert "being written on elsewhere" in gridshift(*request, status=2)["error"]
+        assert os.listdir(share) == [lock.name]
+        lock.unlink()
+    gridshift(*request)
+    assert os.listdir(share) == ["out.nc"]

@@ -2,7 +2,6 @@
 
 import shutil
 
-import dask.array
 import numpy as np
 import pandas as pd
 import pytest
@@ -214,8 +213,8 @@ def test_an_hourly_source_may_begin_and_end_within_a_day(store, add):
 
 def test_of_a_large_input_evenly_spread_chunks_are_compared(store, add):
     def means(year, value, **chunks):
-        zeros = dask.array.zeros((731, 300, 400), dtype="f8", chunks=(-1, 50, -1))
-        data = xr.Dataset({"t2m": (("time", "y", "x"), zeros + value)}, {"time": YEARS.time[:731]})
+        values = np.broadcast_to(float(value), (731, 300, 400))
+        data = xr.Dataset({"t2m": (("time", "y", "x"), values)}, {"time": YEARS.time[:731]})
         return store("in.zarr", data, **chunks).sel(time=year).mean(["y", "x"])
 
     assert add(means("2019", 1, time=17))

@@ -27,7 +27,7 @@ _DATA_SET_ATTRIBUTES = (
     "product_version",
 )
 """The global attributes by which CMIP6, CMIP5, CORDEX and ACDD tell data sets apart."""
-_DAYS_BEFORE_A_LABEL = 366
+_DAYS_OF_A_MONTH, _DAYS_OF_A_YEAR = 31, 366
 
 Digests = dict[str, Any]
 """An `InputDigests` of the engine: a digest for each day, of some cells of one variable."""
@@ -114,13 +114,17 @@ def by_file(inputs: Sequence[Digests], periods: Mapping[Path, Period]) -> dict[P
     """Gives each day of `inputs` to the last of the files that had begun by then."""
     files = sorted(periods, key=periods.__getitem__)
     starts, shares = [periods[file] for file in files], {file: list[Digests]() for file in files}
-    for digests in inputs:
-        days = defaultdict(list)
+    sorted_out = [defaultdict[int, list[Any]](list) for _ in inputs]
+    for digests, days in zip(inputs, sorted_out, strict=True):
         for day in digests["days"]:
             date = tuple(map(int, day["date"].rsplit("-", 2)))
             days[bisect.bisect(starts, date) - 1].append(day)
-        # A period may be labelled by its end. What lies further back is a base period.
-        days[0][:0] = days.pop(-1, [])[-_DAYS_BEFORE_A_LABEL:]
+    most_of_first_file = max((len(days[0]) for days in sorted_out), default=0)
+    for digests, days in zip(inputs, sorted_out, strict=True):
+        # Earlier days are of a base period, unless the first file is named by the end of its own.
+        earlier = days.pop(-1, [])
+        if most_of_first_file <= _DAYS_OF_A_MONTH:
+            days[0][:0] = earlier[-_DAYS_OF_A_YEAR:]
         for number, own in days.items():
             shares[files[number]] += [digests | {"days": own}] if own else []
     return shares
