@@ -105,6 +105,33 @@ def test_less_than_a_record_is_passed_over_only_if_it_is_zeros(tmp_path):
     assert steps_in(padded_file) == 4
 
 
+def with_long_header(path, format, letters, steps):
+    """Writes a small file, of which the library's buffer leaves bytes past the records."""
+    with netCDF4.Dataset(path, "w", format=format) as file:
+        file.history = "made " * (letters // 5)
+        dims = file.createDimension("time", None), file.createDimension("cell", 7)
+        file.createVariable("time", "f8", dims[:1]).units = "days since 2000-01-01"
+        file.createVariable("t2m", "f4", dims)[:steps] = FIELD[:steps, :7]
+        file["time"][:steps] = np.arange(steps)
+    return path
+
+
+@pytest.mark.parametrize("format", ["NETCDF3_CLASSIC", "NETCDF3_64BIT_DATA"])
+@pytest.mark.parametrize("steps", [1, 9])
+@pytest.mark.parametrize(("letters", "added"), [(9000, 0), (70_000, 100), (300, 20_000)])
+def test_the_rest_of_a_long_header_is_passed_over(tmp_path, format, steps, letters, added):
+    with netCDF4.Dataset(with_long_header(tmp_path / "in.nc", format, letters, steps), "a") as file:
+        file.history += "x" * added
+    assert steps_in(tmp_path / "in.nc") == steps
+
+
+@pytest.mark.parametrize("count", [0, 1, 2, 8])
+def test_records_past_the_count_are_refused_after_a_long_header_too(tmp_path, count):
+    whole = with_long_header(tmp_path / "in.nc", "NETCDF3_CLASSIC", 9000, 9).read_bytes()
+    (tmp_path / "in.nc").write_bytes(whole[:4] + count.to_bytes(4) + whole[8:])
+    assert_is_refused(tmp_path / "in.nc")
+
+
 KILLED_WRITER = """
 import netCDF4, numpy, os, sys
 file = netCDF4.Dataset(sys.argv[1], "w", format=sys.argv[2])

@@ -1,5 +1,6 @@
 """Files and stores are joined along whatever they differ in, but for harmless differences."""
 
+import contextlib
 import itertools
 import os
 
@@ -261,3 +262,27 @@ def test_a_file_with_two_versions_of_era5_is_refused_with_the_way_to_join_it(tmp
     data = weather(6, (3, 4), "2020-01-30", "D")
     mixed = data.isel(time=slice(3, None)).expand_dims(expver=[1, 5], axis=1)
     assert "expver=5" in refusal(cluster, tmp_path, data.isel(time=slice(3)), mixed)
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "is_joined"),
+    [
+        ("time: maximum within days", "time: maximum", True),
+        ("time: maximum within days time: mean over days", "time: maximum time: mean", True),
+        ("time: mean within days time: mean over days", "time: mean", True),
+        ("time: maximum within days time: mean over days", "time: maximum", False),
+        ("time: maximum within days", "time: minimum", False),
+    ],
+)
+def test_cell_methods_may_leave_out_the_days(tmp_path, old, new, is_joined):
+    data = weather(6)
+    files = [
+        data.assign(t2m=data["t2m"].assign_attrs(cell_methods=methods)).isel(time=steps)
+        for methods, steps in ((old, slice(3)), (new, slice(3, None)))
+    ]
+    with (
+        contextlib.nullcontext()
+        if is_joined
+        else pytest.raises(gridshift.RequestRefused, match="cell_methods")
+    ):
+        assert gridshift.source(write_files(tmp_path, files)).sizes["time"] == 6

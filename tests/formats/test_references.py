@@ -8,6 +8,8 @@ import threading
 import icechunk
 import kerchunk.grib2
 import kerchunk.hdf
+import kerchunk.netCDF3
+import netCDF4
 import numpy as np
 import pandas as pd
 import pytest
@@ -55,6 +57,67 @@ def test_kerchunks_own_references_with_templates_inline_chunks_and_packing(tmp_p
         found = python_api.source(name)["t2m"].compute(cluster=cluster.location)
         xr.testing.assert_equal(found, xr.load_dataset(path)["t2m"])
         cluster.run(name, tmp_path / f"out{number}", *COPY)
+
+
+def partly_written(path, format, **storage):
+    """A file with no `_FillValue`, of whose five steps the last lacks its second cell."""
+    with netCDF4.Dataset(path, "w", format=format) as file:
+        dims = file.createDimension("step", 5), file.createDimension("cell", 2)
+        for name in ("f4", "f8", "i2"):
+            variable = file.createVariable(name, name, dims, **storage)
+            variable[:4], variable[4, 0] = 1, 1
+        file["f8"].missing_value = -9.0
+        file.createVariable("whole", "i2", dims, **storage)[:] = 1
+    return str(path)
+
+
+def kerchunk_of_classic(path):
+    translator = kerchunk.netCDF3.NetCDF3ToZarr(partly_written(path, "NETCDF3_CLASSIC"))
+    return save(translator.translate(), path.with_suffix(".json"))
+
+
+def kerchunk_of_hdf5(path, inline_threshold=0, **storage):
+    file = partly_written(path, "NETCDF4", chunksizes=(3, 2), **storage)
+    translator = kerchunk.hdf.SingleHdf5ToZarr(file, inline_threshold=inline_threshold)
+    return save(translator.translate(), path.with_suffix(".json"))
+
+
+def icechunk_of_hdf5(path):
+    references = json.loads(kerchunk_of_hdf5(path).read_text())["refs"]
+    session = new_repository(path.with_name("repo"), path.parent).writable_session("main")
+    for name, dtype in {"f4": "f4", "f8": "f8", "i2": "i2", "whole": "i2"}.items():
+        layout = {"shape": (5, 2), "chunks": (3, 2), "dimension_names": ("step", "cell")}
+        zarr.create_array(session.store, name=name, dtype=dtype, compressors=None, **layout)
+        for row in (0, 1):
+            _, offset, length = references[f"{name}/{row}.0"]
+            key = f"{name}/c/{row}/0"
+            session.store.set_virtual_ref(key, path.as_uri(), offset=offset, length=length)
+    session.commit("Refer")
+    return path.with_name("repo")
+
+
+@pytest.mark.parametrize(
+    "refer",
+    [
+        kerchunk_of_classic,
+        kerchunk_of_hdf5,
+        lambda path: kerchunk_of_hdf5(path, 500, zlib=True),
+        icechunk_of_hdf5,
+    ],
+    ids=["classic", "hdf5", "inline", "icechunk"],
+)
+def test_what_netcdf_never_wrote_is_no_data(tmp_path, new_cluster, refer):
+    source, cluster = refer(tmp_path / "in.nc"), new_cluster(1, "--cache=64MiB")
+    data, on_cluster = python_api.source(source), {"cluster": cluster.location}
+    for where in ({}, on_cluster):
+        for name in ("f4", "f8"):
+            assert data[name].sum("step").compute(**where).values.tolist() == [5, 4]
+            assert data[name].compute(**where).isnull().sum() == 1
+        assert data["whole"].sum("step").compute(**where).values.tolist() == [5, 5]
+        filled = python_api.source(source, absent_chunks="fill")["i2"]
+        assert filled.min("step").compute(**where).values.tolist() == [1, -32767]
+        with pytest.raises(python_api.GridshiftError, match="default fill"):
+            data["i2"].min("step").compute(**where)
 
 
 @pytest.mark.parametrize("messages", [1, 2])

@@ -266,9 +266,16 @@ def test_a_result_is_not_resumed_under_a_projection_that_has_changed(tmp_path, c
     assert xr.open_zarr(tmp_path / "out")["crs"].attrs["standard_parallel"] == 20
 
 
-@pytest.mark.xfail(reason="the bounds of a scalar are not looked at", raises=AssertionError)
 def test_its_bounds_tell_a_lost_scalar_from_an_omitted_zero(tmp_path, cluster):
     data = weather(3).assign_coords(depth=((), 7, {"bounds": "depth_bnds"}))
     data.assign(depth_bnds=("side", [5, 9])).to_zarr(tmp_path / "in")
     (tmp_path / "in/depth/c").unlink()
     assert cluster.run(tmp_path / "in", tmp_path / "out", status=None)["state"] != "committed"
+
+
+def test_a_scalar_of_zero_within_its_bounds_is_read(tmp_path, cluster):
+    data = weather(3).assign_coords(depth=((), 0, {"bounds": "depth_bnds"}))
+    data.assign(depth_bnds=("side", [0, 9])).to_zarr(tmp_path / "in")
+    assert not (tmp_path / "in/depth/c").exists()
+    cluster.run(tmp_path / "in", tmp_path / "out")
+    assert xr.open_zarr(tmp_path / "out")["depth"] == 0

@@ -368,9 +368,9 @@ fn read(
                 SourceArray::NetCdf(files) => files.array.packing_of(&input.region),
                 _ => None,
             };
-            let stored = Stored::new(encoding, packing, versions == [Version::ABSENT]);
+            let values = Stored::new(encoding, packing, versions == [Version::ABSENT]);
             let tag = part.outer.iter().fold(Tag::default(), Tag::plus);
-            stored.add(bytes, (&slabs, &input.region.0), tag, &mut digests);
+            values.add(bytes, (&slabs, &input.region.0), tag, &mut digests);
         }
     }
     Ok(digests)

@@ -114,7 +114,12 @@ pub(super) fn cell_methods(text: &str) -> BTreeMap<String, Vec<String>> {
     let text = outside.join(" ").replace(':', ": ").replace(',', " ");
     let (mut methods, mut names, mut has_method) =
         (BTreeMap::<_, Vec<String>>::new(), Vec::new(), false);
-    for word in text.split_whitespace() {
+    let mut words = text.split_whitespace().peekable();
+    while let Some(word) = words.next() {
+        // CMIP5 has `time: maximum within days` for the daily maxima that CMIP6 calls `time: maximum`.
+        if matches!(word, "within" | "over") && words.next_if_eq(&"days").is_some() {
+            continue;
+        }
         if let Some(name) = word.strip_suffix(':') {
             if std::mem::take(&mut has_method) {
                 names.clear();

@@ -46,7 +46,7 @@ impl Periods<'_> {
                 continue;
             } else if self.is_too_close(steps, at)
                 || self.come_twice_per_period(&steps[at - 1..])
-                || take_turns(&steps[at - 1..], &sets)
+                || take_turns(&steps[at - 1..], &sets) && !self.is_a_season(&steps[at - 1..])
             {
                 "by their spacing they may be means of the same periods"
             } else {
@@ -163,9 +163,36 @@ impl Periods<'_> {
                     && distances.contains(&(2 * (stamps[1] - stamps[0])))
                     && self.method(four[0].0).is_none()
             };
-            stamps.windows(3).all(|three| distances.contains(&(three[2] - three[0]))) && !is_usual()
+            let is_a_period_later = |at: usize| {
+                distances.contains(&(stamps[at + 2] - stamps[at]))
+                    && (*period != Period::Month
+                        || self.are_a_month_apart([four[at], four[at + 2]]))
+            };
+            is_a_period_later(0) && is_a_period_later(1) && !is_usual()
         };
         PERIODS.iter().any(comes_twice)
+    }
+
+    /// Whether two steps lie alike in their months, at the start, the end or in between. Composites of 16 days
+    /// come 29 days apart at New Year, and do not.
+    fn are_a_month_apart(&self, pair: [Step; 2]) -> bool {
+        let [first, second] = pair.map(|(part, index)| {
+            let times = self.times(part);
+            let month = times.periods(Period::Month, &(index..index + 1)).start;
+            DAY * i128::from(times.periods_within(Period::Month, month, Period::Day))
+        });
+        let distances = first.min(second) - DAY / 2..=first.max(second) + DAY / 2;
+        distances.contains(&(self.stamp(pair[1]) - self.stamp(pair[0])))
+    }
+
+    /// Whether the first `steps` are three successive months of each year. Those are not the start, the
+    /// middle and the end of one period, however their files are named.
+    fn is_a_season(&self, steps: &[Step]) -> bool {
+        steps.first_chunk::<4>().is_some_and(|four| {
+            let months = four.windows(2).filter(|pair| self.are_a_month_apart([pair[0], pair[1]]));
+            months.count() == 2
+                && PERIODS[2].1.contains(&(self.stamp(four[3]) - self.stamp(four[0])))
+        })
     }
 
     /// The set of each part among `steps`, if they make a few: in the order of names, a set ends where

@@ -96,7 +96,9 @@ pub(crate) async fn open(objects: &ObjectReader, key: &str, group: &str) -> Resu
         entries,
         templates,
     };
-    Ok(VirtualStore::of_group((objects.address(""), &address), group, documents, references))
+    let store =
+        VirtualStore::of_group((objects.address(""), &address), group, documents, references);
+    Ok(VirtualStore { is_kerchunk: true, ..store })
 }
 
 fn damaged(error: impl fmt::Display) -> String {

@@ -69,7 +69,8 @@ pub(crate) async fn open(objects: &ObjectReader, group: &str) -> Result<Option<V
         grids,
         last_file,
     };
-    Ok(Some(VirtualStore::of_group((folder.clone(), &folder), group, documents, references)))
+    let store = VirtualStore::of_group((folder.clone(), &folder), group, documents, references);
+    Ok(Some(VirtualStore { is_kerchunk: true, ..store }))
 }
 
 #[async_trait]

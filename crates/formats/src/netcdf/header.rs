@@ -20,13 +20,19 @@ use serde::{Deserialize, Serialize};
 
 use super::hdf5::{self, damaged};
 use crate::{
-    cf::decode::bits_of,
+    cf::{decode::bits_of, scalar::StoredNumber},
     references::{ChunkIndex, Filter, StoredArray},
 };
 
 const HDF5_SIGNATURE: &[u8] = b"\x89HDF\r\n\x1a\n";
 /// HDF5's address of what has not been allocated.
 const UNDEFINED_ADDRESS: u64 = u64::MAX;
+/// The library writes a classic file through a buffer of at least this size.
+const MIN_BUFFER_BYTES: u64 = 4096;
+/// A time that is at most so many steps after the last counted one shows a record that was not counted.
+const MAX_STEPS_TO_NEXT_TIME: f64 = 1000.0;
+/// What is taken for the step of a file that counts only one record: 116 days in seconds.
+const MAX_FIRST_STEP: f64 = 1e7;
 /// A classic header is not read further than this for the sake of one attribute.
 const MAX_CLASSIC_HEADER_BYTES: u64 = 16 << 20;
 /// A variable of strings with more elements is not read.
@@ -213,7 +219,42 @@ fn uncounted_bytes(file: &DynStorage, variables: &[NcVariable], record_bytes: u6
         let len = extra_bytes.min(IN_MEMORY_BLOCK_BYTES) as usize;
         extra_bytes >= 4 && !are_zeros(file, file.len() - extra_bytes, len)
     };
-    (extra_bytes >= record_bytes.max(1) || holds_values()).then_some(extra_bytes)
+    let has_room = extra_bytes >= record_bytes.max(1) || holds_values();
+    (has_room && is_rest_of_a_header(file, variables, record_bytes) != Some(true))
+        .then_some(extra_bytes)
+}
+
+/// Whether the bytes past the counted records are the rest of the buffer through which the library wrote
+/// a long header. That buffer is shorter than the header, and holds no next time (journal 3105).
+fn is_rest_of_a_header(
+    file: &DynStorage,
+    variables: &[NcVariable],
+    record_bytes: u64,
+) -> Option<bool> {
+    let header_bytes = variables.iter().map(|variable| variable.data_offset).min()?;
+    let is_time = |variable: &&NcVariable| {
+        variable.is_record_var
+            && matches!(&variable.dimensions[..], [dim] if dim.name == variable.name)
+    };
+    let time = variables.iter().find(is_time)?;
+    let (dtype, count) = (element_type(time)?, *time.shape().first()?);
+    if header_bytes <= MIN_BUFFER_BYTES || file.len() > header_bytes.saturating_mul(2) {
+        return Some(false);
+    }
+    let bits_at = |record: u64| {
+        let offset = time.data_offset.checked_add(record.checked_mul(record_bytes)?)?;
+        let bytes = file.read_range(offset, dtype.bytes()).ok()?;
+        Some(bytes.iter().fold(0, |bits, &byte| bits << 8 | u64::from(byte)))
+    };
+    let time_at = |record| Some(StoredNumber::of(dtype, bits_at(record)?).float());
+    let last = time_at(count.checked_sub(1)?)?;
+    let Some(next) = time_at(count) else { return Some(true) };
+    let step =
+        count.checked_sub(2).and_then(time_at).map_or(MAX_FIRST_STEP, |before| last - before);
+    let steps = (next - last) / step;
+    Some(
+        bits_at(count)? != default_fill(dtype) && !(steps > 0.0 && steps <= MAX_STEPS_TO_NEXT_TIME),
+    )
 }
 
 fn are_zeros(file: &DynStorage, start: u64, len: usize) -> bool {

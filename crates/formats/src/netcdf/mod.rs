@@ -10,6 +10,7 @@
 //! [`references`](crate::references), with no NetCDF or HDF5 library.
 
 mod attributes;
+pub(crate) mod default_fill;
 mod descriptor;
 mod digests;
 mod hdf5;

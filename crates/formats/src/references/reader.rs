@@ -5,10 +5,7 @@
 //! decoding a chunk may overwrite what follows it.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use gridshift_grid::{
-    Dtype, Encoding, Input, Region,
-    index::{length, product, ravel, unravel},
-};
+use gridshift_grid::{Dtype, Encoding, Input, Region, index::length};
 use gridshift_plan::AbsentChunks;
 use gridshift_reduce::{Stride, copy_strided, unpack};
 use gridshift_storage::{
@@ -24,6 +21,7 @@ use crate::{
     FetchedChunk, Result, SourceError,
     cf::scalar::StoredNumber,
     codec::{Decompressors, StoredChunk},
+    netcdf::default_fill::{holds_within, native_bytes},
     source::{ChunkReader, DecodeMemory, FetchedBytes, shared_versions},
 };
 
@@ -224,21 +222,8 @@ impl ChunkReader for ReferenceReader {
             let packed = std::mem::replace(&mut element, vec![0; self.element_bytes()]);
             unpack(packing, &packed, self.array.dtype, &mut element);
         }
-        let is_in = |elements: &[u8]| match element.len() {
-            2 => holds::<2>(elements, &element),
-            4 => holds::<4>(elements, &element),
-            _ => holds::<8>(elements, &element),
-        };
         // HDF5 pads a chunk at the array's edge with the fill value.
-        let (shape, axes) = (region.shape(), region.0.iter().zip(&stored.shape));
-        let inside: Vec<_> = axes.map(|(range, &len)| range.end.min(len) - range.start).collect();
-        let (&row_len, outer) = inside.split_last().expect("even a scalar has an axis");
-        let is_in_row = |row| {
-            let index = unravel(row, outer.iter().copied()).into_iter().chain([0]);
-            let start = ravel(index.zip(shape.iter().copied())) as usize;
-            is_in(&elements[start * element.len()..][..row_len as usize * element.len()])
-        };
-        if is_in(elements) && (0..product(outer.iter().copied())).any(is_in_row) {
+        if holds_within(elements, &element, &region, stored.shape.iter().map(|&len| 0..len)) {
             let number = StoredNumber::of(stored.dtype, bits).float();
             return Err(
                 SourceError::DefaultFill { chunk: self.address(objects, input), number }.into()
@@ -246,11 +231,6 @@ impl ChunkReader for ReferenceReader {
         }
         Ok(())
     }
-}
-
-/// Whether one of `elements`, which have `N` bytes each, is `element`.
-fn holds<const N: usize>(elements: &[u8], element: &[u8]) -> bool {
-    element.first_chunk::<N>().is_some_and(|element| elements.as_chunks().0.contains(element))
 }
 
 /// Opens the stored bytes of `chunk`, and tells which filters were skipped for it. Returns the
@@ -352,15 +332,6 @@ impl ChunkDecoder<'_> {
         }
         Ok(())
     }
-}
-
-/// The element with these `bits`, in native byte order.
-fn native_bytes(bits: u64, dtype: Dtype) -> Vec<u8> {
-    let mut bytes = bits.to_le_bytes()[..dtype.bytes()].to_vec();
-    if cfg!(target_endian = "big") {
-        bytes.reverse();
-    }
-    bytes
 }
 
 /// Copies the elements that two arrays share. Each comes with the region that it holds.

@@ -20,7 +20,7 @@ use tokio::runtime::Handle;
 
 use crate::{
     ChunkForm, FetchMemory, FetchedChunk, Pieces, ReadBuffers, ReadMemory, Result, Source,
-    SourceError, codec::Decompressors,
+    SourceError, codec::Decompressors, netcdf::default_fill::DefaultFill,
 };
 
 /// One fetch of input chunks has as many requests in flight as fit in this much heap, and at least
@@ -163,6 +163,8 @@ pub(crate) struct ChunkSource<R> {
     pub resolver: R,
     /// The element that an absent chunk is filled with. `None` if an absent chunk is an error.
     pub fill: Option<Vec<u8>>,
+    /// Set if the chunks may be NetCDF's, and the array's metadata does not mask what was never written.
+    pub default_fill: Option<DefaultFill>,
     /// Drives the timers of retries while files are read on a compute thread.
     pub runtime: Option<Handle>,
     /// An axis, and the index on it from which objects are [partly filled](Source::is_partly_filled).
@@ -175,6 +177,7 @@ impl<R: ChunkReader> ChunkSource<R> {
             objects,
             resolver,
             fill,
+            default_fill: None,
             runtime: Handle::try_current().ok(),
             partly_filled_from: None,
         }
@@ -243,6 +246,20 @@ impl<R: ChunkReader> ChunkSource<R> {
         let outcome = outcome.map_err(|panic| panic.into_error(self.activity(input)))?;
         outcome.map_err(|problem| SourceError::corrupt(self.address(input), problem))?;
         self.resolver.check_elements(&self.objects, input, into)
+    }
+
+    /// The local cache keeps stored elements, so this follows every way of getting those.
+    fn apply_default_fill(
+        &self,
+        input: &Input,
+        wanted: Option<&Region>,
+        into: &mut [u8],
+    ) -> Result<()> {
+        let Some(default_fill) = &self.default_fill else { return Ok(()) };
+        let applied = default_fill.apply(&input.region, wanted.unwrap_or(&input.region), into);
+        applied.map_err(|number| {
+            SourceError::DefaultFill { chunk: self.address(input), number }.into()
+        })
     }
 
     fn pieces_of(&self, input: &Input, wanted: Option<&Region>) -> Pieces {
@@ -337,11 +354,12 @@ impl<R: ChunkReader> Source for ChunkSource<R> {
                 };
                 let problem = "its copy in the local cache is damaged";
                 decoded.ok_or_else(|| SourceError::corrupt(self.address(input), problem))?;
+                self.apply_default_fill(input, wanted, into)?;
                 continue;
             }
             let divides = chunk.form == ChunkForm::StoredToDivide;
-            let wanted = wanted.filter(|_| !divides);
-            let stored = chunk.len.map(|len| FetchedBytes { buffer, len, wanted });
+            let decoded = wanted.filter(|_| !divides);
+            let stored = chunk.len.map(|len| FetchedBytes { buffer, len, wanted: decoded });
             self.decode(input, stored, into, scratch, &mut decompressors)?;
             if divides
                 && !self.resolver.is_in_place()
@@ -350,6 +368,7 @@ impl<R: ChunkReader> Source for ChunkSource<R> {
                 // Zeros hold no piece, so the chunk is not cached.
                 buffer.fill(0);
             }
+            self.apply_default_fill(input, wanted, into)?;
         }
         Ok(versions)
     }
@@ -381,6 +400,10 @@ impl<R: ChunkReader> Source for ChunkSource<R> {
 
     fn check_present(&self, input: &Input) -> Result<()> {
         let _inside = self.runtime.as_ref().map(Handle::enter);
+        // Only decoding would tell whether each element was written.
+        if self.default_fill.as_ref().is_some_and(DefaultFill::is_doubtful) {
+            return Err(SourceError::MaybeDefaultFill(self.address(input)).into());
+        }
         let is_present = || self.resolver.is_present(&self.objects, input);
         if self.fill.is_some() || futures::executor::block_on(with_retries(is_present))? {
             return Ok(());

@@ -185,9 +185,10 @@ impl Catalog for VirtualCatalog {
     }
 
     fn array(&self, name: &str) -> SourceArray {
-        let shape = &self.schema.dataset.variables[name].shape;
+        let described =
+            (&self.schema.dataset.variables[name], &self.schema.variable_attributes[name]);
         let array =
-            VirtualArray::new(&self.location, self.zarr.variable(name), shape, &self.targets);
+            VirtualArray::new(&self.location, self.zarr.variable(name), described, &self.targets);
         SourceArray::Virtual(Box::new(array))
     }
 

@@ -4,15 +4,16 @@ use std::{fmt, sync::Arc};
 
 use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
-use gridshift_grid::Region;
+use gridshift_grid::{Region, Variable};
 use gridshift_plan::AbsentChunks;
 use gridshift_storage::{Location, StoreProvider, with_retries};
 use serde::{Deserialize, Serialize};
 
 use super::{reader::TableReader, table::Table, targets::Targets, writer::write_table};
 use crate::{
-    ArrayDescriptor, Result, Source,
+    ArrayDescriptor, Attributes, Result, Source,
     inputs::InputNames,
+    netcdf::default_fill::DefaultFill,
     source::ChunkReader,
     source::ChunkSource,
     zarr::{ZarrArray, ZarrChunks},
@@ -29,6 +30,9 @@ pub struct VirtualArray {
     region: Region,
     /// The references of those elements' chunks. A plan that is only estimated has none.
     table: Option<Table>,
+    /// Applies if the array is Kerchunk's, or its table points outside the source.
+    default_fill: Option<DefaultFill>,
+    is_kerchunk: bool,
     #[serde(skip)]
     origin: Origin,
 }
@@ -53,14 +57,16 @@ impl VirtualArray {
     pub(super) fn new(
         location: &Location,
         zarr: &ZarrArray,
-        shape: &[u64],
+        (variable, attributes): (&Variable, &Attributes),
         targets: &Arc<Targets>,
     ) -> Self {
         Self {
             location: location.clone(),
             folder: targets.store.folder.clone(),
             zarr: zarr.clone(),
-            region: Region(shape.iter().map(|&len| 0..len).collect()),
+            region: Region(variable.shape.iter().map(|&len| 0..len).collect()),
+            default_fill: DefaultFill::of(variable, attributes),
+            is_kerchunk: targets.store.is_kerchunk,
             table: None,
             origin: Origin(Some(Arc::clone(targets))),
         }
@@ -138,7 +144,12 @@ impl ArrayDescriptor for VirtualArray {
         let (chunks, fill) = self.zarr.chunks()?;
         let reader = self.reader(stores, chunks)?;
         let fill = (absent == AbsentChunks::Fill).then_some(fill);
-        Ok(Arc::new(ChunkSource::new(reader.slowest_store().clone(), reader, fill)))
+        let mut source = ChunkSource::new(reader.slowest_store().clone(), reader, fill);
+        let is_foreign =
+            self.is_kerchunk || self.table.as_ref().is_some_and(|table| !table.roots.is_empty());
+        let applies = |own: &DefaultFill| !(own.is_doubtful() && absent == AbsentChunks::Fill);
+        source.default_fill = self.default_fill.clone().filter(|own| is_foreign && applies(own));
+        Ok(Arc::new(source))
     }
 
     fn restrict(&mut self, region: &Region) {

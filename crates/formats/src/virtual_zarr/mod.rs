@@ -44,6 +44,8 @@ pub(crate) struct VirtualStore {
     pub left_out: BTreeMap<String, String>,
     /// The names of the variables, if the format keeps their order.
     pub order: Vec<String>,
+    /// Whether even the inline chunks may be copies of those of NetCDF files.
+    pub is_kerchunk: bool,
 }
 
 /// A format's own index of chunks.
@@ -115,6 +117,7 @@ impl VirtualStore {
             references: Box::new(references),
             left_out: BTreeMap::new(),
             order: Vec::new(),
+            is_kerchunk: false,
         }
     }
 }

@@ -67,14 +67,15 @@ pub(super) async fn is_outside_bounds(
 ) -> Result<bool> {
     let units = bounds.attributes.get("units");
     let are_alike = (units.is_none() || units == labels.attributes.get("units"))
-        && bounds.shape == [labels.shape[0], 2]
-        && bounds.dims[0] == labels.dims[0];
+        && bounds.shape == [&labels.shape[..], &[2]].concat()
+        && bounds.dims.starts_with(&labels.dims);
     let (true, Some(of_label), Some(encoding), Ok(held)) =
         (are_alike, &labels.encoding, &bounds.encoding, array.chunk_subset_bounded(chunk))
     else {
         return Ok(false);
     };
-    let row = Region(vec![held.start()[0]..held.start()[0] + 1, 0..2]);
+    let row =
+        Region(held.start().iter().map(|&at| at..at + 1).chain(std::iter::once(0..2)).collect());
     let row = with_retries(|| read_region(objects, bounds_array, &row)).await?;
     let ArrayBytes::Fixed(row) = row.values else { return Ok(false) };
     let (one, other) = row.split_at(row.len() / 2);

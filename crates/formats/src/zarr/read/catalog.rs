@@ -209,7 +209,7 @@ impl ZarrCatalog {
         Ok(())
     }
 
-    /// Fails if the bounds of the one label in the absent `chunk` of `dim` exclude the fill value.
+    /// Fails if the bounds of the one label in the absent `chunk` of the coordinate `dim` exclude the fill value.
     async fn check_is_within_bounds(&self, dim: &str, chunk: &[u64]) -> Result<()> {
         let named = |name: &str| {
             Some((&self.coordinates.get(name)?.array, self.schema.coordinates.get(name)?))
@@ -297,6 +297,9 @@ impl Catalog for ZarrCatalog {
         {
             let chunk = self.objects.address(array.chunk_key(chunk).as_str());
             return Err(SourceError::Absent(chunk.to_string()).into());
+        }
+        if let Some(chunk) = absent.first().filter(|_| !self.fills_absent_chunks) {
+            self.check_is_within_bounds(name, chunk).await?;
         }
         let mut fingerprint = fingerprint.clone();
         fingerprint.labels = digests;
