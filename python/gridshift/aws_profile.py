@@ -43,7 +43,7 @@ def _read(variable: str, name: str) -> configparser.RawConfigParser:
         configparser.RawConfigParser(strict=False),
     )
     try:
-        file.read(os.path.expanduser(path))
+        file.read(os.path.expanduser(path), "utf-8-sig")
     except configparser.Error:  # Its message may quote a secret.
         raise RequestRefused(f"{path} is malformed") from None
     return file

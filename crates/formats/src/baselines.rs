@@ -109,7 +109,8 @@ pub(crate) fn baseline_name(dataset: &Dataset, stage: &Stage) -> Option<String> 
         (name, ends)
     });
     let parts = stage.outputs.iter().flat_map(|output| &output.parts);
-    let (spans, shapes) = (Vec::from_iter(spans), Vec::from_iter(parts.map(|part| &part.shape)));
+    let (spans, shapes): (Vec<_>, Vec<_>) =
+        (spans.collect(), parts.map(|part| &part.shape).collect());
     let extent = format!("{spans:?} {shapes:?} {:?}", stage.output_dims);
     Some(hash(&(&stage.pipeline.program.branches, extent)))
 }

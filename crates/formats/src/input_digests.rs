@@ -219,20 +219,23 @@ impl<'a> DatedVariable<'a> {
     /// in evenly spread chunks. Also says whether they are all.
     fn affordable_days(&self, indices: &Indices) -> (InputDigests, bool) {
         let by_chunk = |(indices, cuts): (&BTreeSet<u64>, &AxisChunks)| {
-            let indices = Vec::from_iter(indices.iter().copied());
+            let indices = indices.iter().copied().collect::<Vec<_>>();
             let groups = indices.chunk_by(|a, b| cuts.chunk_at(*a) == cuts.chunk_at(*b));
             groups.map(<[u64]>::to_vec).collect::<Vec<_>>()
         };
         let chunks = &self.dataset.variables[self.name].chunks;
         let groups: Vec<_> = indices.iter().zip(chunks).map(by_chunk).collect();
-        let (mut counts, mut is_whole) = (Vec::from_iter(groups.iter().map(Vec::len)), true);
+        let (mut counts, mut is_whole) = (groups.iter().map(Vec::len).collect::<Vec<_>>(), true);
         loop {
             let spread = |(axis, groups): (usize, &Vec<Vec<u64>>)| {
                 let (count, len) = (counts[axis], groups.len());
                 // Later requests add periods beside the first and the last step.
-                let chosen = |at: usize| match axis == self.time_axis {
-                    true => (len - 1) - (count - 1 - at) * (len - 1) / (count - 1).max(1),
-                    false => (2 * at + 1) * len / (2 * count),
+                let chosen = |at: usize| {
+                    if axis == self.time_axis {
+                        (len - 1) - (count - 1 - at) * (len - 1) / (count - 1).max(1)
+                    } else {
+                        (2 * at + 1) * len / (2 * count)
+                    }
                 };
                 (0..count).flat_map(|at| &groups[chosen(at)]).copied().collect()
             };
@@ -350,7 +353,7 @@ fn read(
         let mut array = catalog.array(part.name);
         let _table_folder = write_table(stores, &mut array, &all)?;
         let source = array.open(stores, AbsentChunks::Fill)?;
-        for place in ndarray::indices(Vec::from_iter(slabs.iter().map(Vec::len))) {
+        for place in ndarray::indices(slabs.iter().map(Vec::len).collect::<Vec<_>>()) {
             let slabs: Vec<_> =
                 slabs.iter().enumerate().map(|(axis, own)| &own[place[axis]]).collect();
             let chunk = Input {

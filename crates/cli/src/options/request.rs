@@ -61,6 +61,11 @@ fn read_plan(path: &Path) -> Result<String, UsageError> {
     let read = |file: File| {
         let mut bytes = Vec::new();
         (&file).take(LogicalPlan::MAX_JSON_BYTES as u64 + 1).read_to_end(&mut bytes)?;
+        // Some editors begin a file with a byte order mark.
+        if bytes.starts_with("\u{feff}".as_bytes()) {
+            bytes.drain(..3);
+            (&file).take(3).read_to_end(&mut bytes)?;
+        }
         if LogicalPlan::may_have_attachments(&bytes) {
             file.take(LogicalPlan::MAX_FILE_BYTES as u64).read_to_end(&mut bytes)?;
         }

@@ -83,7 +83,11 @@ fn read(variable: &str, name: &str) -> Result<String, String> {
 /// The settings of the section of `text` whose title has these `words`, if there is one.
 fn section(text: &str, words: &[&str]) -> Option<Options> {
     let (mut found, mut is_inside, mut is_nested) = (None, false, false);
-    for line in text.lines().filter(|line| !line.trim_start().starts_with(['#', ';'])) {
+    for line in text
+        .trim_start_matches('\u{feff}')
+        .lines()
+        .filter(|line| !line.trim_start().starts_with(['#', ';']))
+    {
         if let Some((title, _)) =
             line.trim().strip_prefix('[').and_then(|rest| rest.split_once(']'))
         {

@@ -32,7 +32,8 @@ pub(super) fn options_of(bucket: Bucket) -> Result<BTreeMap<String, Options>, St
 /// Parses into plain values first, since serde's errors of type quote the value.
 fn parse(json: &str, wanted: Bucket) -> Result<BTreeMap<String, Options>, String> {
     let shape = "it must map URLs to objects of strings";
-    let stores: Value = serde_json::from_str(json).map_err(|error| error.to_string())?;
+    let stores: Value = serde_json::from_str(json.trim_start_matches('\u{feff}'))
+        .map_err(|error| error.to_string())?;
     let mut found = BTreeMap::new();
     for (url, options) in stores.as_object().ok_or(shape)? {
         let url = canonical_url(url).map_err(|problem| format!("in one of its URLs, {problem}"))?;
