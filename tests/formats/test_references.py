@@ -116,7 +116,7 @@ def test_what_netcdf_never_wrote_is_no_data(tmp_path, new_cluster, refer):
         assert data["whole"].sum("step").compute(**where).values.tolist() == [5, 5]
         filled = python_api.source(source, absent_chunks="fill")["i2"]
         assert filled.min("step").compute(**where).values.tolist() == [1, -32767]
-        with pytest.raises(python_api.GridshiftError, match="default fill"):
+        with pytest.raises(python_api.GridshiftError, match="holds -32767"):
             data["i2"].min("step").compute(**where)
 
 
