@@ -123,6 +123,19 @@ def test_a_loop_over_the_years_fills_a_pattern_and_can_be_run_again(add, tmp_pat
     assert sorted(os.listdir(tmp_path / "out")) == ["p_2019.nc", "p_2020.nc", "p_2021.nc"]
 
 
+STEP_BY_STEP = {
+    "regrid": lambda _, years: years.regrid(45),
+    "members": lambda _, years: gridshift.concat([years, years + 1], "member"),
+}
+
+
+@pytest.mark.parametrize("name", STEP_BY_STEP)
+def test_one_year_may_follow_several(add, tmp_path, name):
+    add(STEP_BY_STEP[name], slice("2019", "2020"))
+    add(STEP_BY_STEP[name], "2021")
+    assert len(os.listdir(tmp_path / "out")) == 3
+
+
 def test_a_loop_over_the_months_fills_a_pattern(source, cluster, tmp_path):
     for month in ("2020-01", "2020-02"):
         request = (f"--sel=time={month}", "--by=month", "--reduce=max")

@@ -24,6 +24,8 @@ const PERIODS: [(Period, RangeInclusive<i128>); 3] = [
 ];
 /// Two or three sets of files whose times alternate are suspect. More are names that do not sort by date.
 const MAX_SETS: usize = 3;
+/// So many steps on each side of a file's start show whether a series is exactly even.
+const EVEN_STEPS: usize = 6;
 
 /// A part's number, and the index there of one of its time steps.
 pub(super) type Step = (usize, u64);
@@ -44,8 +46,8 @@ impl Periods<'_> {
                 "by their bounds they cover the same period"
             } else if pair.iter().all(|&step| self.is_told_apart(step)) {
                 continue;
-            } else if self.is_too_close(steps, at)
-                || self.come_twice_per_period(&steps[at - 1..])
+            } else if (self.is_too_close(steps, at) || self.come_twice_per_period(&steps[at - 1..]))
+                && !self.drift_evenly(steps, at)
                 || take_turns(&steps[at - 1..], &sets) && !self.is_a_season(&steps[at - 1..])
             {
                 "by their spacing they may be means of the same periods"
@@ -171,6 +173,18 @@ impl Periods<'_> {
             is_a_period_later(0) && is_a_period_later(1) && !is_usual()
         };
         PERIODS.iter().any(comes_twice)
+    }
+
+    /// Whether the steps around `at` are exactly even and drift through the months, as every 14th day does.
+    fn drift_evenly(&self, steps: &[Step], at: usize) -> bool {
+        let near = &steps[at.saturating_sub(EVEN_STEPS)..steps.len().min(at + EVEN_STEPS)];
+        let distance = |pair: &[Step]| self.stamp(pair[1]) - self.stamp(pair[0]);
+        let step = distance(&steps[at - 1..=at]);
+        let drifts = |three: &[Step]| !self.are_a_month_apart([three[0], three[2]]);
+        near.len() > 3
+            && (14 * DAY..31 * DAY).contains(&step)
+            && near.windows(2).all(|pair| distance(pair) == step)
+            && near.windows(3).any(drifts)
     }
 
     /// Whether two steps lie alike in their months, at the start, the end or in between. Composites of 16 days

@@ -105,10 +105,17 @@ impl Times {
         Some(*all.select_nth_unstable(middle).1)
     }
 
-    /// The longer of the steps before and after the distance to `index`.
+    /// The longer of the steps before and after the distance to `index`. If the very next distances on
+    /// both sides are equal and shorter, the frequency changes only further on.
     fn step_beside(&self, index: u64) -> Option<CalendarNanos> {
-        let before = self.median_distance((1..index).rev().take(DISTANCES_PER_SIDE));
-        before.max(self.median_distance((index + 1..self.count()).take(DISTANCES_PER_SIDE)))
+        let [[next_before, next_after], [before, after]] = [1, DISTANCES_PER_SIDE].map(|count| {
+            let before = self.median_distance((1..index).rev().take(count));
+            [before, self.median_distance((index + 1..self.count()).take(count))]
+        });
+        let usual = before.max(after)?;
+        Some(
+            next_before.filter(|_| next_before == next_after).map_or(usual, |next| next.min(usual)),
+        )
     }
 
     /// Whether the times around `index` are even ones, each moved by up to `rounding`. Then equally many
@@ -163,7 +170,9 @@ impl Times {
         let [first, before, after, last] =
             [0, file.end - 1, file.end, self.count() - 1].map(|at| self.instant(at));
         let is_long = 3 * distance >= shortest && cycle != Cycle::Week;
-        let reach = (before - first).max(last - after) + if is_long { distance } else { 0 };
+        // A file may hold a third of a month.
+        let is_season = is_long && (cycle != Cycle::Month || 2 * distance >= longest);
+        let reach = (before - first).max(last - after) + if is_season { distance } else { 0 };
         // Some archives leave a day out of each leap year. But where a file is a day, a file is missing.
         let may_be_leap_day = || {
             let is_on_leap_day = |at| self.period_label(Period::Day, at).ends_with("02-29");
@@ -266,6 +275,24 @@ mod tests {
         for (number, is_kept) in parts.into_iter().enumerate() {
             assert_eq!(missing(3, if number < 6 { 13 } else { 7 }, is_kept), [""; 0], "{number}");
         }
+    }
+
+    #[test]
+    fn a_third_of_a_month_is_missed_in_a_short_series() {
+        let is_kept =
+            |label: &str| label < "2003-02-11" && !("2003-01-11".."2003-01-21").contains(&label);
+        assert_eq!(missing(24, 10, is_kept), ["2003-01-11 00..2003-01-20 00"]);
+    }
+
+    #[test]
+    fn a_step_is_missed_shortly_before_the_frequency_changes() {
+        let gaps = |hours: &[i64]| {
+            let raw = RawTimes::Ints(hours.into());
+            let times = Times::decode(raw, "hours since 2003-01-01", "standard").unwrap();
+            times.file_gaps("time", 1..times.count(), 0, |_| String::new()).len()
+        };
+        assert_eq!(gaps(&[0, 1, 2, 3, 4, 5, 6, 12, 18, 24, 30]), 0);
+        assert_eq!(gaps(&[0, 1, 2, 3, 4, 5, 6, 8, 9, 12, 15, 18, 21]), 1);
     }
 
     #[test]

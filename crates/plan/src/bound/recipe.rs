@@ -296,6 +296,10 @@ impl<'a> Hasher<'a> {
             let cuts = selections.filter_map(|at| self.cut(at, periods.first()?, &resampling));
             return (cuts.collect(), Vec::new());
         }
+        let hides_time = |at: &OperatorId| {
+            self.yielded[*at][0].shown_dim(self.time).is_none() && !self.steps_of(*at).is_empty()
+        };
+        let hiding_time = || inputs.iter().copied().filter(hides_time).collect();
         let used: Vec<OperatorId> = match operator {
             Operator::Relabel(_) => inputs[1..].to_vec(),
             Operator::Take(take) if keeps_time && !is_time(&take.dim) => Vec::new(),
@@ -318,12 +322,16 @@ impl<'a> Hasher<'a> {
             | Operator::Rechunk(_)
             | Operator::Pick(_)
             | Operator::Lookup(_) => Vec::new(),
-            Operator::Map(map) if !map.by_position.iter().any(is_time) => {
-                let hides_time = |at: OperatorId| {
-                    self.yielded[at][0].shown_dim(self.time).is_none()
-                        && !self.steps_of(at).is_empty()
-                };
-                inputs.iter().copied().filter(|&at| hides_time(at)).collect()
+            Operator::Map(map) if !map.by_position.iter().any(is_time) => hiding_time(),
+            Operator::Concat(concat) if !is_time(&concat.dim) => hiding_time(),
+            Operator::SparseWeights(weights)
+                if !weights
+                    .matrices
+                    .iter()
+                    .flat_map(|own| &own.from)
+                    .any(|(dim, _)| is_time(dim)) =>
+            {
+                hiding_time()
             }
             _ => inputs.clone(),
         };

@@ -1,0 +1,11 @@
+# 3110: A regridded series of NetCDF files took no further year
+
+**Found by** independent testing of sources, l07.
+
+**How it showed.** After `--regrid` or `--regions` of two years, a third was refused as another computation.
+
+**Cause.** An operator counts as using all its input's times unless it is known to work step by step (journal 1080). Sparse weights were not, and nor was `concat` along another dimension.
+
+**Fix.** Both are, unless they act along time.
+
+**Test.** `test_one_year_may_follow_several`.
