@@ -55,7 +55,7 @@ pub async fn within<T>(
     abort_on_panics_at_the_limit();
     LIMIT_BYTES.store(limit, Relaxed);
     setrlimit(Resource::Data, Rlimit { current: Some(limit), ..before }).ok();
-    unless_stalled(source, output, reading).await
+    unless_stalled(source, output, Box::pin(reading)).await
 }
 
 /// Awaits `reading`, which reads of `source`, under no limit. If it hangs, the process ends with an error.
@@ -66,7 +66,7 @@ pub async fn unless_stalled<T>(
 ) -> T {
     let words = last_words(&stall_failure(source), ExitState::Failed, output);
     let _watchdog = stall_watchdog::start(move || exit_with(&words, ExitState::Failed));
-    Box::pin(reading).await
+    reading.await
 }
 
 /// The standard hook deadlocks if memory runs out while it prints a backtrace (journal 2473).
