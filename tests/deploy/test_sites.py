@@ -45,12 +45,13 @@ def test_the_engine_and_python_use_an_aws_profile(aws, s3, monkeypatch, profile)
 
 
 def test_a_users_files_may_begin_with_a_byte_order_mark(aws, s3, tmp_path, monkeypatch):
+    dest = f"{s3.bucket()}/out"
     (aws / "credentials").write_text(f"[default]\n{KEYS.format(**s3.env)}", "utf-8-sig")
     (stores := tmp_path / "stores.json").write_text("{}", "utf-8-sig")
     monkeypatch.setenv("GRIDSHIFT_STORES", str(stores))
     gridshift("plan", SOURCE, "--reduce=max", f"--save={(plan := tmp_path / 'plan.json')}")
     plan.write_text(plan.read_text(), "utf-8-sig")
-    gridshift("run", SOURCE, dest := f"{s3.bucket()}/out", f"--plan={plan}")
+    gridshift("run", SOURCE, dest, f"--plan={plan}")
     monkeypatch.delenv("GRIDSHIFT_STORES")
     assert python_api.open(dest)["t2m_count"].max() > 8000
 
