@@ -357,7 +357,8 @@ def test_a_killed_node_leaves_no_child_and_changes_no_byte(source, new_cluster, 
 
 
 def test_a_waiting_function_stops_no_other_job_and_ends_with_its_own(source, new_cluster, tmp_path):
-    cluster = new_cluster(1, "--threads=1", "--memory=1GiB")
+    # The source stays recent, so the other job's last check needs the thread too.
+    cluster = new_cluster(1, "--threads=1", "--memory=1GiB", "--settle-time=1h")
     job = yearly(source, holding(tmp_path)).submit(tmp_path / "out.zarr", cluster=cluster.location)
     _, family = family_of_a_waiting_child(tmp_path)
 

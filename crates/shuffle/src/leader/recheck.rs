@@ -38,13 +38,16 @@ impl Rpc for Recheck {
 impl Recheck {
     /// Makes the check on this node.
     pub async fn run(&self, worker: &WorkerContext, scope: &Scope) -> Result<(), Outcome> {
-        let (watch, priority) = (StoreWatch::default(), Priority::new(self.job, 0));
+        // The job has no place in the queue any more, and the first one there may keep its cores for hours.
+        let (watch, priority) = (StoreWatch::default(), Priority::default());
         let check = Box::pin(async {
             let inputs = Inputs::open(worker, scope, &self.task, self.recent_since, &priority)?;
             inputs.check_committed(&self.manifest).await?;
             inputs.check_metadata().await
         });
-        let check = panics::as_error(check, || "looking at the source again".into());
+        let check = panics::as_error(check, || {
+            format!("looking at the source of job {:016x} again", self.job)
+        });
         let silence = async {
             while watch.silence().duration < MAX_SILENCE {
                 sleep(SILENCE_POLL_INTERVAL).await;
