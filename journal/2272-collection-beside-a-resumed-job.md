@@ -10,4 +10,4 @@
 
 **Test.** `test_a_collection_that_has_listed_its_garbage_spares_a_resumed_job`.
 
-**Open.** The manifests of coordinates keep their names, so such a collection can still delete them (independent testing of this fix, y04). `test_a_collection_that_has_listed_manifests_spares_a_resumed_job` is expected to fail.
+The manifests of coordinates got new names later ([3002](3002-manifests-of-coordinates.md)).

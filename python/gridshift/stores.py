@@ -13,6 +13,7 @@ import os
 import re
 import shutil
 from collections.abc import Iterable, Iterator, Mapping
+from datetime import timedelta
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeAlias
 from urllib.parse import parse_qsl, quote, unquote, urlsplit
@@ -32,6 +33,13 @@ _ANONYMOUS = "anonymous@"
 _SCHEMES = {"gcs": "gs", "abfs": "az", "abfss": "az"}
 _FSSPEC_NAMES = {"key": "access_key_id", "secret": "secret_access_key", "region_name": "region"}
 _ENVIRONMENT_PREFIXES = ("AWS_", "GOOGLE_", "AZURE_")
+_RETRIES = {"retry_timeout": timedelta(seconds=45)}
+"""A request is given 30 s, so one that has no answer is made twice."""
+_PROBE_RETRIES = {
+    "retry_timeout": timedelta(seconds=14),
+    "max_retries": 100,
+    "backoff": {"max_backoff": timedelta(seconds=1)},
+}
 
 _PLACE_OPTIONS = re.compile(r"endpoint|base_url|account_name|emulator", re.IGNORECASE)
 _SIGNATURE_PARAMETERS = re.compile(
@@ -200,7 +208,19 @@ def remove(location: str) -> None:
         raise OSError(str(error).splitlines()[0]) from None
 
 
-def _open(location: str) -> Any:
+def answers(location: str) -> bool:
+    """False if the bucket of `location` fails or is silent. That is known within 25 s."""
+    import obstore.exceptions
+
+    try:
+        if "://" in location:
+            _open(location, _PROBE_RETRIES, timeout=timedelta(seconds=10)).head("zarr.json")
+    except (obstore.exceptions.BaseError, OSError) as error:
+        return not isinstance(error, obstore.exceptions.GenericError)
+    return True
+
+
+def _open(location: str, retries: Any = _RETRIES, **client_options: Any) -> Any:
     import obstore.store
 
     bucket, prefix = bucket_of(location), "".join(location.split("/", 3)[3:])
@@ -217,8 +237,9 @@ def _open(location: str) -> Any:
     if own is None and account and bucket.startswith("az://") and "@" not in bucket:
         options["account_name"] = account  # Without it obstore panics when zarr prints the store.
     with contextlib.nullcontext() if own is None else _without_cloud_variables():
-        client: Any = {"allow_http": True}
-        return obstore.store.from_url(f"{bucket}/{quote(prefix)}", client_options=client, **options)
+        client: Any = {"allow_http": True, **client_options}
+        url = f"{bucket}/{quote(prefix)}"
+        return obstore.store.from_url(url, client_options=client, retry_config=retries, **options)
 
 
 def _configured() -> dict[str, Mapping[str, str]]:

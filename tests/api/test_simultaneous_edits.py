@@ -1,7 +1,9 @@
 """Calls that change one store at once take effect one after another, and each exactly once."""
 
+import shutil
 import subprocess
 import sys
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -50,6 +52,30 @@ def test_a_correction_in_place_is_computed_again_after_another(store, cluster, m
 
     once_before(monkeypatch, step, add_one)
     xr.testing.assert_equal(add_one().t2m, DATA.t2m[:6] + 1 + 1)
+
+
+@pytest.mark.parametrize("reads_others", [False, True])
+def test_a_correction_that_is_about_to_report_does_not_pass_for_an_interrupted_one(
+    store, source, cluster, monkeypatch, reads_others
+):
+    def add_one():
+        one = source.t2m[:6] * 0 + 1 if reads_others else 1
+        return (gs.source(store).t2m + one).to_zarr(store, region="auto", cluster=cluster.location)
+
+    def let_the_first_report():
+        may_report.set()
+        first.result()
+
+    has_applied, may_report = threading.Event(), threading.Event()
+    once_before(monkeypatch, "take_mark", lambda: has_applied.set() or may_report.wait())
+    with ThreadPoolExecutor() as threads:
+        first = threads.submit(add_one)
+        try:
+            assert has_applied.wait(300)
+            once_before(monkeypatch, "_place", let_the_first_report)
+            xr.testing.assert_equal(add_one().t2m, DATA.t2m[:6] + 1 + 1)
+        finally:
+            may_report.set()
 
 
 @pytest.mark.parametrize(
@@ -121,6 +147,32 @@ def test_an_outage_after_a_correction_does_not_ask_for_its_repetition(store, clu
     with pytest.raises(gs.GridshiftError, match="Do not make"):
         (gs.source(store).t2m + 1).to_zarr(store, mode="r+", cluster=cluster.location)
     xr.testing.assert_equal(gs.source(store).t2m.compute(), DATA.t2m[:6] + 1)
+
+
+def test_a_result_that_vanishes_before_it_is_copied_is_a_failure_of_the_store(
+    store, source, cluster, monkeypatch
+):
+    def remove_the_result():
+        (result,) = store.parent.glob(".gridshift-*.zarr")
+        shutil.rmtree(result)
+        raise FileNotFoundError(result)
+
+    once_before(monkeypatch, "splice", remove_the_result)
+    with pytest.raises(gs.StoreFailed, match="same call again"):
+        source.isel(time=slice(6, 9)).to_zarr(store, append_dim="time", cluster=cluster.location)
+
+
+def test_a_store_that_is_gone_after_an_append_does_not_ask_for_its_repetition(
+    store, source, cluster, monkeypatch
+):
+    def then_gone(*arguments, apply=edit_steps._apply):
+        applied = apply(*arguments)
+        shutil.rmtree(store)
+        return applied
+
+    monkeypatch.setattr(edit_steps, "_apply", then_gone)
+    with pytest.raises(gs.GridshiftError, match="has been changed as asked"):
+        source.isel(time=slice(6, 9)).to_zarr(store, append_dim="time", cluster=cluster.location)
 
 
 @pytest.mark.parametrize("name", ["new.zarr", "new.icechunk"])

@@ -343,3 +343,42 @@ def test_a_reader_who_may_not_write_is_refused_a_half_rewritten_store(bucket, s3
         assert bucket.start("gs.source(store).compute()", env=env).wait() == 1
     assert "some chunks are old, and some are new" in capfd.readouterr().err
     xr.testing.assert_equal(gs.source(bucket.url).compute(), DATA + 1)
+
+
+class Outage(Gate):
+    """Holds back every request, or refuses it if `status` is given, from the first that matches."""
+
+    def __init__(self, server, request: bytes, status=None):
+        super().__init__(server, request)
+        self._status = status
+
+    def _inspect(self, node_index, data):
+        if self.held or self._request.match(data):
+            self.held.append(data)
+            if self._status is None:
+                self._decided.wait()
+            return last_reply(self._status or 503, STORES_ERROR)
+        return None
+
+
+@pytest.mark.long
+@pytest.mark.parametrize(
+    ("step", "status"),
+    [(FIRST_MOVE, None), (rb"GET \S*/out.zarr/t2m/c/", None), (rb"GET \S*/out.zarr/t2m/c/", 500)],
+    ids=["silent at the commit", "silent at a read", "failing at a read"],
+)
+def test_an_edit_fails_within_three_minutes_on_a_store_that_is_gone(bucket, step, status):
+    bucket.by_xarray(DATA, encoding=CHUNKS)
+    call = f"import pytest; pytest.raises(gs.StoreFailed, lambda: {REGION})"
+    with (
+        Outage(bucket.s3, step, status) as outage,
+        bucket.start(call, days(3, 6) + 1, outage.node_env()) as python,
+    ):
+        try:
+            wait_until(lambda: outage.held, "the outage")
+            assert python.wait(180) == 0
+        finally:
+            python.kill()
+    bucket.run(REGION)
+    bucket.holds(xr.concat([days(0, 3), days(3, 6) + 1, days(6, 12)], "time"))
+    assert not list(bucket.folder.parent.glob(".gridshift-*/zarr.json"))

@@ -327,6 +327,48 @@ def test_the_marker_of_a_killed_deletion_spares_later_results(s3, source, pool):
     assert_holds(s3.path(url), OLD)
 
 
+@pytest.mark.parametrize("is_seen_open", [False, True])
+def test_the_stalled_marker_of_a_second_deleter_spares_later_results(
+    s3, source, pool, is_seen_open
+):
+    """The other deleter has looked at the key before the marker was begun, or before it stalled."""
+    gridshift("run", source, url := f"{s3.bucket()}/out.zarr", *OLD, env=s3.env)
+    key = r"/out\.zarr/t2m/c/0/0/0"
+    step = rb"DELETE \S*%b\?uploadId" if is_seen_open else rb"POST \S*%b\?uploads"
+    with Gate(s3, step % key.encode()) as other, Gate(s3, completion_of(key)) as stalling:
+        if is_seen_open:
+            stalling.kill_sender("delete", url)
+        deleting = pool.submit(gridshift, "delete", url, env=other.node_env())
+        other.wait_for_sender()
+        if not is_seen_open:
+            stalling.kill_sender("delete", url)
+        with Held(uploaded_part(s3, url, stalling)) as held:
+            stalled = pool.submit(stalling.replay)
+            held.wait_for_reader()
+            other.deliver()
+            deleting.result()
+            refused = gridshift("run", source, url, *OLD, env=s3.env, status=1)
+        stalled.result()
+    assert "earlier bytes" in refused["error"]
+    guards = files(s3.path(url) / "__gridshift/guard")
+    assert any(b'"t2m/c/0/0/0"' in guard.read_bytes() for guard in guards)
+
+
+def test_a_marker_stalls_whose_repeat_by_a_gateway_is_refused(s3, source, pool):
+    gridshift("run", source, url := f"{s3.bucket()}/out.zarr", *OLD, env=s3.env)
+    with Gate(s3, completion_of(r"/out\.zarr/t2m/c/0/0/0")) as gate:
+        deleting = pool.submit(gridshift, "delete", url, env=gate.node_env())
+        gate.wait_for_sender()
+        with Held(uploaded_part(s3, url, gate)) as held:
+            stalled = pool.submit(gate.replay)
+            held.wait_for_reader()
+            gate.lose(404, b"<Error><Code>NoSuchUpload</Code></Error>")
+            deleting.result()
+            refused = gridshift("run", source, url, *OLD, env=s3.env, status=1)
+        stalled.result()
+    assert "earlier bytes of t2m/c/0/0/0" in refused["error"]
+
+
 @pytest.mark.parametrize("sender", ["a gateway", "the node"])
 @pytest.mark.parametrize("flags", [(), ("--update",), ("--overwrite",)], ids=str)
 def test_a_completion_that_s3_confirms_while_it_stalls_leaves_no_old_chunk(

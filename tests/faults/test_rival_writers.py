@@ -69,6 +69,27 @@ def test_of_two_overwrites_that_have_both_staged_one_leaves_its_result(s3, sourc
     assert not [file for file in files(s3.path(url)) if "/new-" in str(file)]
 
 
+def test_an_overwrite_outlasts_a_deletion_that_removes_what_it_has_staged(s3, source):
+    gridshift("run", source, url := f"{s3.bucket()}/out.zarr", *MIN, env=s3.env)
+    upload_of_claim = rb"POST \S*/out.zarr/__gridshift/claim.json\?uploads"
+
+    class AfterDeletion(Gate):
+        def _inspect(self, node_index, data):
+            is_claimed = (s3.path(url) / "__gridshift/claim.json").exists()
+            return None if is_claimed else super()._inspect(node_index, data)
+
+    with ThreadPoolExecutor() as pool, AfterDeletion(s3, upload_of_claim) as has_deleted:
+        overwrite = ("run", source, url, *MAX, "--overwrite")
+        overwriting = pool.submit(gridshift, *overwrite, env=has_deleted.node_env())
+        has_deleted.wait_for_sender()
+        gridshift("delete", url, env=s3.env)
+        assert not files(s3.path(url))
+        has_deleted.deliver()
+        overwriting.result()
+    assert gs.open(s3.path(url)).t2m.equals(YEARS.max())
+    gridshift("verify", url, env=s3.env)
+
+
 @pytest.mark.skipif(not shutil.which("strace"), reason="run `make strace` as root")
 def test_an_update_that_met_a_full_store_is_installed_once_there_is_room(source, new_cluster):
     cluster, dest = new_cluster(1), source.with_name("out.zarr")
@@ -101,15 +122,15 @@ def test_a_killed_overwrite_is_finished_after_its_uploads_have_expired(s3, sourc
     assert gs.open(s3.path(url)).t2m.equals(YEARS.min())
 
 
-def test_an_overwrite_mends_a_repository_that_has_lost_its_manifests(source):
-    gridshift("run", source, dest := source.with_name("out.icechunk"), *MIN)
+@pytest.mark.parametrize("flags", [(), ("--update",), ("--overwrite",)], ids=str)
+def test_a_run_mends_a_repository_that_has_lost_its_manifests(source, flags):
+    gridshift("run", source, dest := source.with_name("out.icechunk"), *MIN, *flags)
     for manifest in files(dest / "manifests"):
         manifest.unlink()
-    gridshift("run", source, dest, *MIN, "--overwrite")
+    gridshift("run", source, dest, *MIN, *flags)
     assert gs.open(dest).t2m.equals(YEARS.min())
 
 
-@pytest.mark.xfail(reason="a coordinate's manifest keeps its name", raises=AssertionError)
 def test_a_collection_that_has_listed_manifests_spares_a_resumed_job(s3, source):
     run = ("run", source, url := f"{s3.bucket()}/out.icechunk", *MIN)
     with Gate(s3, rb"PUT \S*/repo .*if-match") as gate:

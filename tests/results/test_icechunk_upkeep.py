@@ -1,6 +1,7 @@
 """An Icechunk result whose owner expires, collects, protects or copies it."""
 
 import datetime
+import os
 import re
 import shutil
 
@@ -186,6 +187,40 @@ def test_appends_that_a_tag_has_displaced_are_noticed_and_put_back(cluster, sour
     assert repository(dest).list_tags() == {"v1"}
     assert len(list(repository(dest).ops_log())) == 6
     gridshift("verify", dest)
+
+
+def test_displaced_appends_outlast_a_garbage_collection(cluster, source):
+    dest = displace_two_appends(cluster, source, add_tag)
+    assert repository(dest).garbage_collect(datetime.datetime.now(datetime.UTC)).chunks_deleted
+    append_day(source, dest, 3)
+    assert read(dest).t2m.equals(weather().t2m[:4])
+    gridshift("verify", dest)
+    gridshift("delete", dest, "--force")
+    assert not dest.exists()
+
+
+def test_the_next_write_frees_the_spare_links_of_an_edit_that_is_old(source, dest):
+    correct_january(dest)
+    first = set(files(spare := dest / "__gridshift/copy"))
+    for link in first:
+        assert link.stat().st_nlink == 2
+    (gs.source(dest) + 1).to_zarr(dest, region="auto", threads=1)
+    assert set() < first < set(files(spare))
+    for link in first:
+        os.utime(link, (1, 1))
+    correct_january(dest)
+    assert first.isdisjoint(files(spare))
+
+
+def test_a_resume_whose_chunks_were_collected_does_not_advise_a_deletion(cluster, source, dest):
+    cluster.run(source, dest, *MAX, "--update")
+    repository(dest).reset_branch("main", snapshots(dest)[0])
+    repository(dest).garbage_collect(datetime.datetime.now(datetime.UTC))
+    error = cluster.run(source, dest, *MAX, status=1)["error"]
+    assert "--update" in error
+    assert "--force" not in error
+    cluster.run(source, dest, *MAX, "--update")
+    assert read(dest).t2m.equals(MONTHS.max())
 
 
 @pytest.mark.xfail(reason="Icechunk replaces the head without a condition", raises=AssertionError)

@@ -148,10 +148,7 @@ pub enum Error {
     },
 
     /// Something that was committed is no longer as it was written.
-    #[error(
-        "{object} is damaged: {problem}\n  Restore it, or remove the whole result (`gridshift delete --force`) and run the same command again. \
-         But if another program has changed the result on purpose, keep it, and choose another DEST."
-    )]
+    #[error("{object} is damaged: {problem}\n  {}", advice_on_damage(.object))]
     DamagedResult {
         /// The damaged chunk or record.
         object: Location,
@@ -270,6 +267,21 @@ impl Error {
     pub fn is_transient(&self) -> bool {
         matches!(self, Self::Store { cause, .. } if StoreErrorKind::of(cause) == StoreErrorKind::Transient)
             || matches!(self, Self::Changing(_))
+    }
+}
+
+/// What to do about the damaged `object`. Deleting a repository would lose its history, and a run mends its chunks.
+fn advice_on_damage(object: &Location) -> &'static str {
+    let folder = object.split_name().map(|(folder, _)| folder);
+    match folder.as_ref().and_then(Location::split_name) {
+        Some((dest, "chunks" | "manifests")) if dest.is_repository() => {
+            "Restore it, or run the result's request with --update, which computes what is lost, or with \
+             --overwrite. Both keep the repository's history."
+        }
+        _ => {
+            "Restore it, or remove the whole result (`gridshift delete --force`) and run the same command again. \
+             But if another program has changed the result on purpose, keep it, and choose another DEST."
+        }
     }
 }
 

@@ -129,7 +129,7 @@ impl Patience {
 /// A request has moved no byte for this long.
 #[derive(Debug, thiserror::Error)]
 #[error("no answer in {} s", .0.as_secs())]
-pub(crate) struct NoAnswer(Duration);
+pub(crate) struct NoAnswer(pub Duration);
 
 impl From<NoAnswer> for object_store::Error {
     fn from(silent: NoAnswer) -> Self {

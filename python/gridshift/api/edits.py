@@ -27,12 +27,31 @@ from gridshift.edit.region import Edit
 from gridshift.edit.target import Target, creation_lock, folder_beside
 from gridshift.edit.write import NewData, write
 from gridshift.engine.clusters import Cluster
-from gridshift.errors import DestinationInUse, RequestRefused
+from gridshift.errors import DestinationInUse, GridshiftError, RequestRefused, StoreFailed
 from gridshift.locations import Location
 from gridshift.result.store import StoredResult, default_chunks, planned_objects, store_of
 from gridshift.result.temporary import temporary_store
 
 _importing_dask = threading.Lock()
+
+
+@contextlib.contextmanager
+def _reporting_store_failures(location: str) -> Iterator[None]:
+    """Raises `StoreFailed` for the errors that the engine and each library have for one."""
+    import obstore.exceptions
+
+    try:
+        yield
+    except GridshiftError as error:
+        if type(error) is GridshiftError and error.failure and error.failure.kind == "store_failed":
+            raise StoreFailed.of(error.failure) from error
+        raise
+    except (obstore.exceptions.BaseError, OSError) as error:
+        cause = f"{type(error).__name__}: {error}".splitlines()[0]
+        raise StoreFailed(
+            f"the change of {location} has failed ({cause})\n"
+            "  Make the same call again once the store is back. That finishes what has begun."
+        ) from error
 
 
 def edit_store(
@@ -46,6 +65,19 @@ def edit_store(
     """Puts the result of the Computation `lazy` into `store`. See `to_zarr`."""
     _import_dask()
     location = stores.register(store, options.get("storage_options")).rstrip("/")
+    with _reporting_store_failures(location):
+        return _edit_or_create(lazy, store, location, edit, options, cluster, running)
+
+
+def _edit_or_create(
+    lazy: Any,
+    store: Location,
+    location: str,
+    edit: Edit,
+    options: Mapping[str, Any],
+    cluster: Cluster,
+    running: Mapping[str, Any],
+) -> xr.Dataset:
     target = None
     with creation_lock(location) if edit.may_create() else contextlib.nullcontext():
         if edit.may_create() and not (target := _whole_store(location)):

@@ -8,9 +8,13 @@ call whose mark another has taken writes again.
 from __future__ import annotations
 
 import re
+import time
 
 from gridshift.edit.patch import Patch
 from gridshift.edit.target import Target
+
+_MAX_REPORTING_S = 10
+"""How long a call that is running is given to replace its mark."""
 
 
 def mark(identity: str, call_id: str) -> str:
@@ -21,6 +25,15 @@ def find_mark(target: Target, identity: str) -> str | None:
     """A mark in `target` whose identity matches the regular expression `identity`."""
     found = re.search(rf"\[(unreported|abandoned|doubtful) {identity} \w+\]", target.root)
     return found[0] if found else None
+
+
+def is_left(target: Target, found: str) -> bool:
+    """Whether the mark that was `found` stays for so long that its call must have ended."""
+    for _ in range(_MAX_REPORTING_S if found.startswith("[unreported") else 0):
+        time.sleep(1)
+        if found not in Target.open(target.location).root:
+            return False
+    return True
 
 
 def take_mark(target: Target, taken: str, replacement: str) -> Target:

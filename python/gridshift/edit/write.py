@@ -14,13 +14,14 @@ import warnings
 from collections.abc import Callable, Collection, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from typing import NoReturn
 
 import xarray as xr
 from zarr.abc.store import Store
 from zarr.core.buffer import default_buffer_prototype
 from zarr.core.sync import collect_aiterator, sync
 
-from gridshift import engine
+from gridshift import engine, stores
 from gridshift.edit import history
 from gridshift.edit.conversions import Arithmetic, check_units
 from gridshift.edit.links import all_linked
@@ -28,7 +29,7 @@ from gridshift.edit.opened import Opened
 from gridshift.edit.patch import Patch
 from gridshift.edit.placement import Placement, place
 from gridshift.edit.region import Edit
-from gridshift.edit.repetition import find_mark, mark, take_mark
+from gridshift.edit.repetition import find_mark, is_left, mark, take_mark
 from gridshift.edit.splice import check_fits, splice
 from gridshift.edit.target import MAX_ATTEMPTS, Target, root_of
 from gridshift.errors import DestinationInUse, GridshiftError, JobCancelled, RequestRefused
@@ -85,18 +86,18 @@ def write(edit: Edit, plan: Callable[[Target], NewData], target: Target) -> xr.D
         call_id = secrets.token_hex(8)
         target, snapshot, own_mark = _apply(edit, plan, target, call_id)
         history.finished_here.call_ids.add(call_id)
-        if own_mark is None:
-            return target.dataset(snapshot)
         try:
+            if own_mark is None:
+                return target.dataset(snapshot)
             target = take_mark(Target.open(target.location), own_mark, f"[reported by {call_id}]")
+            if not re.search(rf"\[{call_id} repeated by \w+\]", target.root):
+                return target.dataset()
         except Exception as error:  # Each library has its own errors for a store that is out.
             raise GridshiftError(
                 f"{target.location} has been changed as asked, and has failed afterwards\n"
                 "  Do not make this call again, which could apply it twice. The next call that "
                 "changes the store, or has it as its source, tidies up."
             ) from error
-        if not re.search(rf"\[{call_id} repeated by \w+\]", target.root):
-            return target.dataset()
 
 
 def _apply(
@@ -119,8 +120,10 @@ def _apply(
                     patch = _patch(edit, computed, target, folder, call_id)
                 except Exception as error:
                     # What is read while another edit is being applied can fail in any way.
-                    if isinstance(error, JobCancelled | _UnclearRepetition) or before.is_same_state(
-                        target := Target.open(target.location)
+                    if (
+                        isinstance(error, JobCancelled | _UnclearRepetition)
+                        or not stores.answers(target.location)
+                        or before.is_same_state(target := Target.open(target.location))
                     ):
                         raise
                     continue
@@ -145,14 +148,9 @@ def _apply(
 
 
 def _has_recovered(target: Target, error: GridshiftError) -> bool:
-    """Whether `error` was a failure of the store, which can be opened again by now."""
-    if error.failure is None or error.failure.kind != "store_failed":
-        return False
-    try:
-        Target.open(target.location)
-    except GridshiftError:
-        return False
-    return True
+    """Whether `error` was a failure of the store, which answers again by now."""
+    is_of_store = error.failure is not None and error.failure.kind == "store_failed"
+    return is_of_store and stores.answers(target.location)
 
 
 def _busy(target: Target) -> DestinationInUse:
@@ -179,22 +177,24 @@ def _compute(
     # An edit that reads its store has changed its own input, so it cannot be told by its values.
     earlier = find_mark(target, request + r"\w+") if data.changes_input else None
     if earlier and earlier.startswith("[abandoned"):
-        take_mark(target, earlier, "[reported]")
-        raise _UnclearRepetition(
+        _refuse_once(
+            target,
+            earlier,
             f"an interrupted call with this request was given up, since another program has "
             f"written to {target.location}. It may have changed some values, or all\n"
-            "  Check them. The same call again would change those a second time."
+            "  Check them. The same call again would change those a second time.",
         )
     _check_is_not_in_doubt(target, earlier)
     if earlier and edit.append_dim is None:
         planned = Opened.result(store_of(data.planned))
         placement, _, old = _place(edit, planned, data, target)
         if not history.is_last_edit_of(placement, str(old.stored.attrs.get("history")), earlier):
-            take_mark(target, earlier, "[reported]")
-            raise _UnclearRepetition(
+            _refuse_once(
+                target,
+                earlier,
                 f"an interrupted call with this request was finished in {target.location}, which "
                 "has been changed since. Nothing was written now\n  The same call again changes "
-                "the new values, and the earlier ones a second time."
+                "the new values, and the earlier ones a second time.",
             )
     if earlier and not data.reads_others and _takes_over(target, earlier):
         return None
@@ -213,11 +213,12 @@ def _compute(
     if same and same.startswith("[unreported") and _takes_over(target, same):
         return None
     if earlier and data.reads_others:
-        take_mark(target, earlier, "[reported]")
-        raise _UnclearRepetition(
+        _refuse_once(
+            target,
+            earlier,
             f"an interrupted call with this request has now been finished in {target.location}, "
             "and nothing else was changed\n  The request reads that store and other sources. "
-            "Make it again only if it is to be applied a second time, as with new input."
+            "Make it again only if it is to be applied a second time, as with new input.",
         )
     return _Computed(data, location, new, request + values, needs_mark)
 
@@ -225,11 +226,23 @@ def _compute(
 def _check_is_not_in_doubt(target: Target, earlier: str | None) -> None:
     """Refuses once to repeat the edit with the mark `earlier`, if its call may have returned."""
     if earlier and earlier.startswith("[doubtful"):
-        take_mark(target, earlier, "[reported]")
-        raise _UnclearRepetition(
+        _refuse_once(
+            target,
+            earlier,
             f"an equal call, which was interrupted at its very end, has been applied to "
-            f"{target.location}\n  Make this call again only if it is to be applied a second time."
+            f"{target.location}\n  Make this call again only if it is to be applied a second time.",
         )
+
+
+def _refuse_once(target: Target, earlier: str, message: str) -> NoReturn:
+    """Refuses this call, and removes the mark `earlier` so that the next is not refused.
+
+    If the mark goes by itself, its call was running, and this one is tried again (journal 3001).
+    """
+    replacement = f"[reported {secrets.token_hex(8)}]"
+    if is_left(target, earlier) and replacement in take_mark(target, earlier, replacement).root:
+        raise _UnclearRepetition(message)
+    raise _busy(target)
 
 
 def _takes_over(target: Target, earlier: str) -> bool:

@@ -169,6 +169,8 @@ def _may_be_open(cluster: str, job: str) -> bool:
 
 
 def _remove(location: str, cluster: Cluster) -> None:
+    if not stores.answers(location):
+        raise StoreFailed("its store does not answer. A later call that writes there removes it")
     try:
         stores.remove(location)
     except FileNotFoundError:

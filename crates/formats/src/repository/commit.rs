@@ -129,6 +129,8 @@ impl Repository<'_> {
             return Ok(None);
         }
         try_join!(self.files.sync_head(), self.write_receipt(&id, tip.id()))?;
+        // Links that stay cost only space, and the next commit tries again.
+        Box::pin(self.remove_old_spare_links()).await.ok();
         Ok(Some(id))
     }
 

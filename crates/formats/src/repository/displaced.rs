@@ -123,6 +123,7 @@ impl Repository<'_> {
                  time. That snapshot {fate}\n  Repeat the write that made it, and then this one."
             ))
         };
+        self.restore_from_spare_links(id).await?;
         let Some(snapshot) = self.whole_snapshot(id).await? else {
             self.files.write(&receipt, Bytes::new()).await?;
             return Err(lost("has been collected as garbage"));

@@ -10,6 +10,7 @@ use super::{
     node::{Nodes, ZarrKey, add_manifests, manifests_of, new_node},
     references::{Chunk, Chunks},
     result::{ChunksByArray, WrittenManifest},
+    spare_links::Folder,
     tip::{Origin, Tip, Tree},
 };
 
@@ -34,6 +35,9 @@ impl Repository<'_> {
         let Some(tip) = tip.filter(|tip| !tip.tree.nodes.is_empty()) else { return Ok(None) };
         let mut nodes = self.patched_nodes(patch, &tip).await?;
         let mut arrays = self.write_chunks(patch).await?;
+        let chunk_files =
+            arrays.values().flat_map(Chunks::values).filter_map(|own| own.file(false));
+        let mut new_files: Vec<_> = chunk_files.map(|file| (Folder::Chunks, file.id)).collect();
         let mut touched = Vec::new();
         for (path, chunks) in &mut arrays {
             let node = nodes.get_mut(path).map(|node| &mut node.node_data);
@@ -58,8 +62,10 @@ impl Repository<'_> {
         let mut tree = Tree { nodes, ..Tree::default() };
         tree.add(rewritten.into_iter().chain(added));
         let id = self.commit_on(&tip, &tree, (&Origin::Edit, &patch.description), None).await?;
-        if id.is_some() {
-            // The edit has committed, so it does not fail for a record that only `verify` reads.
+        if let Some(id) = &id {
+            new_files.extend(tree.manifests.keys().map(|manifest| (Folder::Manifests, manifest.0)));
+            // The edit has committed, so it does not fail for these records.
+            Box::pin(self.make_spare_links(id, new_files)).await.ok();
             self.files.set_aside(None).await.ok();
         }
         Ok(id.map(|id| id.to_string()))

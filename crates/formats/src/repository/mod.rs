@@ -21,6 +21,7 @@ mod node;
 mod protection;
 mod references;
 mod result;
+mod spare_links;
 mod tip;
 mod verify;
 

@@ -11,6 +11,7 @@ use icechunk_format::{
 use serde_json::{Value, json};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::references::contents_of;
 use crate::{
     Attributes, json,
     zarr::write::document::{DOCUMENT_NAME, DocumentDigest},
@@ -119,7 +120,8 @@ pub(super) fn have_same_values(one: &NodeSnapshot, other: &NodeSnapshot) -> bool
         DocumentDigest::<true>::parse(&node.user_data).map(|document| document.digest)
     };
     let ids = |node| {
-        let mut ids: Vec<_> = manifests_of(node).iter().map(|own| &own.object_id).collect();
+        let mut ids: Vec<_> =
+            manifests_of(node).iter().map(|own| contents_of(&own.object_id)).collect();
         ids.sort_unstable();
         ids
     };

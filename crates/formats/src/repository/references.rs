@@ -1,7 +1,8 @@
 //! Icechunk's manifests, which say where each chunk of an array lies.
 //!
 //! A manifest is named by the hash of what it holds. So a snapshot shares with its parent those that have
-//! not changed, and nothing is read to find that out. Icechunk has no place for a chunk's checksum, so
+//! not changed, and nothing is read to find that out. The name of a coordinate's manifest ends in random bytes,
+//! since a garbage collection may be about to delete an earlier one with the same labels. Icechunk has no place for a chunk's checksum, so
 //! those lie beside the manifest, in `__gridshift/checksums/`.
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -24,6 +25,9 @@ use super::{
     record_key,
     tip::ManifestFiles,
 };
+
+/// How many bytes of a manifest's name are always those of its hash.
+const CONTENTS_BYTES: usize = 8;
 
 /// The chunks of one array, by their indices.
 pub(super) type Chunks = BTreeMap<ChunkIndices, Chunk>;
@@ -95,6 +99,21 @@ pub(super) fn manifest_id(node: &NodeId, chunks: &Chunks) -> ManifestId {
     ManifestId::new(std::array::from_fn(|at| hash.to_le_bytes()[at]))
 }
 
+/// The part of a manifest's name that is the same for the same chunks.
+pub(super) fn contents_of(id: &ManifestId) -> &[u8] {
+    &id.0[..CONTENTS_BYTES]
+}
+
+/// The name for a coordinate's manifest with this `hash`: a `known` one, or else a new one (journal 3002).
+fn coordinate_id(hash: &ManifestId, known: &ManifestFiles) -> ManifestId {
+    let ending_in = |mut id: [u8; 12]| {
+        id[..CONTENTS_BYTES].copy_from_slice(contents_of(hash));
+        ManifestId::new(id)
+    };
+    let same = known.range(ending_in([0; 12])..=ending_in([u8::MAX; 12])).next();
+    same.map_or_else(|| ending_in(ManifestId::random().0), |(id, _)| id.clone())
+}
+
 /// The key of the checksums of the manifest `id`: 8 bytes for each of its chunks in order, and 0 for none.
 fn checksums_key(id: &ManifestId) -> String {
     record_key("checksums", id.0)
@@ -108,14 +127,16 @@ fn digest_key(id: &ManifestId) -> String {
 
 impl Repository<'_> {
     /// Writes the manifest of some `chunks` of the array `node`, once their files have been seen. Does
-    /// neither if that manifest is `known`.
+    /// neither if that manifest is `known`, and is there.
     pub(super) async fn write_manifest(
         self,
         node: &NodeId,
         (extents, chunks): (ManifestExtents, Chunks),
         known: &ManifestFiles,
     ) -> Result<(ManifestRef, ManifestFileInfo)> {
-        let id = manifest_id(node, &chunks);
+        let hash = manifest_id(node, &chunks);
+        let has_files = chunks.values().any(|chunk| chunk.file(false).is_some());
+        let id = if has_files { hash } else { coordinate_id(&hash, known) };
         let reference = ManifestRef { object_id: id.clone(), extents };
         if let (1, Some(ChunkPayload::Inline(bytes))) =
             (chunks.len(), chunks.values().next().map(|chunk| &chunk.payload))
@@ -123,10 +144,8 @@ impl Repository<'_> {
             self.files.write(&digest_key(&id), self.digest_of(bytes)).await?;
         }
         let key = format!("manifests/{id}");
-        // A coordinate's manifest has the same name in every run, so no other write would mend its loss.
-        let has_files = chunks.values().any(|chunk| chunk.file(false).is_some());
         if let Some(info) = known.get(&id)
-            && (has_files || self.files.read(&key, self.max_file_bytes()).await?.is_some())
+            && self.files.len(&key).await? == Some(info.size_bytes)
         {
             return Ok((reference, info.clone()));
         }

@@ -152,7 +152,7 @@ impl Destination {
             return Err(Error::NoResult { dest: self.location().clone() });
         }
         if let Some(id) = id.filter(|_| !options.is_forced) {
-            Box::pin(self.settle_markers(id)).await?;
+            Box::pin(self.settle_markers(id, None)).await?;
             match Box::pin(self.outlast_uploads(id, options.waits)).await {
                 // A guest frees no key, so it need not wait.
                 Err(Error::Occupied { .. }) if is_guest => {

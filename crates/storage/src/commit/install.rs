@@ -359,7 +359,7 @@ impl Destination {
             };
             return removed.and(self.client.blocking("delete", &Path::default(), release).await);
         }
-        Box::pin(self.settle_markers(revision.claim)).await?;
+        Box::pin(self.settle_markers(revision.claim, None)).await?;
         let guarded = (Some(revision.claim), &self.guarded_keys().await?);
         let remove = |deletes| async move {
             let may_go_on = || async { self.check_revision(revision).await.map(|()| true) };

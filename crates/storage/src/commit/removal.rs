@@ -17,6 +17,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
     },
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -41,6 +42,8 @@ use crate::{
 
 /// How often a key is looked at, if other processes keep writing there.
 const MAX_ROUNDS: usize = 16;
+/// The longest pause of a deleter whose markers another has aborted.
+const MAX_BACKOFF: Duration = Duration::from_secs(2);
 /// How often a store must ignore the condition of a delete before that is believed.
 const PROBES: usize = 4;
 
@@ -78,6 +81,8 @@ enum Outcome {
     Gone,
     /// The key must be looked at again.
     Unknown,
+    /// The same, and the marker's upload had ended when the store refused its only completion.
+    Refused,
     /// The same, and the store may still write the marker.
     InDoubt,
 }
@@ -148,14 +153,16 @@ impl Destination {
                 .filter(|((_, was_gone), removal)| !(*was_gone && removal.is_empty()))
                 .map(|((target, _), removal)| (target, removal))
                 .collect();
-            // Another deleter's marker would seem to stall once it is aborted.
-            if let Some(claim) =
-                claim.filter(|_| due.iter().any(|(_, removal)| !removal.uploads.is_empty()))
-            {
-                Box::pin(self.settle_markers(claim)).await?;
-            }
             let sent: Vec<_> = due.iter().filter_map(|(_, removal)| removal.sent.clone()).collect();
             let record = self.record_markers(claim, &sent).await?;
+            // Another deleter's marker would seem to stall once it is aborted, and cannot once its file is gone.
+            let mut has_rival = due.iter().any(|(_, removal)| !removal.uploads.is_empty());
+            if let Some(claim) = claim.filter(|_| has_rival || record.is_some())
+                && let Some(guarded) = Box::pin(self.settle_markers(claim, record.as_ref())).await?
+            {
+                stalled.extend(guarded);
+                has_rival = true;
+            }
             if due.iter().any(|(_, removal)| !removal.is_empty())
                 && let stop @ (Ok(false) | Err(_)) = has_tombstone().await
             {
@@ -172,12 +179,17 @@ impl Destination {
                 Box::pin(self.carry_out(deletes, key, removal))
             });
             let outcomes: Vec<_> = due.iter().zip(outcomes.await?).collect();
-            if let Some(record) = record {
-                let doubtful = outcomes.iter().filter(|(_, outcome)| *outcome == Outcome::InDoubt);
-                let doubtful =
-                    doubtful.filter_map(|((_, removal), _)| removal.sent.clone()).collect();
-                stalled.extend(Box::pin(self.guard_stalled(&record, doubtful)).await?);
-                self.client.forget_uploads(Some(record)).await?;
+            if let Some((claim, record)) = claim.zip(record) {
+                let sent = outcomes
+                    .iter()
+                    .filter_map(|((_, own), outcome)| Some((own.sent.as_ref()?, *outcome)));
+                stalled.extend(
+                    Box::pin(self.end_record(claim, record, sent.collect(), has_rival)).await?,
+                );
+            }
+            // Two deleters that keep in step would abort each other's markers in every round.
+            if has_rival && outcomes.iter().any(|(_, outcome)| *outcome == Outcome::Refused) {
+                tokio::time::sleep(MAX_BACKOFF.mul_f64(rand::random())).await;
             }
             left = outcomes
                 .iter()
@@ -192,6 +204,27 @@ impl Destination {
         let problem =
             format!("is not all deleted: {} has a lease, or keeps being written", left[0].0.0);
         Err(self.occupied(problem))
+    }
+
+    /// Removes the `record` of the markers that were `sent`. Guards and returns the keys of those that stall.
+    async fn end_record(
+        &self,
+        claim: u64,
+        record: Path,
+        sent: Vec<(&SentMarker, Outcome)>,
+        has_rival: bool,
+    ) -> Result<BTreeSet<Path>> {
+        // If no other deleter has aborted a marker, its refusal may have been that of a gateway's repeat.
+        let doubts_refusals = sent.iter().any(|(_, outcome)| *outcome == Outcome::Refused)
+            && self.client.bucket.writes.may_repeat_requests()
+            && !has_rival
+            && self.records_of_others(claim, Some(&record)).await?.is_empty();
+        let doubtful = sent.into_iter().filter(|(_, outcome)| {
+            *outcome == Outcome::InDoubt || *outcome == Outcome::Refused && doubts_refusals
+        });
+        let doubtful = doubtful.map(|(marker, _)| marker.clone()).collect();
+        let guarded = self.guard_stalled(&record, doubtful).await?;
+        self.client.forget_uploads(Some(record)).await.map(|()| guarded)
     }
 
     async fn plan_removal(
@@ -271,8 +304,11 @@ impl Destination {
         let Some(version) = client.retry("publish", key, 0, complete).await? else {
             // The refusal of a repeat says nothing of the first request.
             let is_revoked = client.abort_one(key, &marker.id).await.unwrap_or(false);
-            let is_settled = is_revoked || attempts.into_inner() == 1;
-            return Ok(if is_settled { Outcome::Unknown } else { Outcome::InDoubt });
+            return Ok(match attempts.into_inner() {
+                _ if is_revoked => Outcome::Unknown,
+                1 => Outcome::Refused,
+                _ => Outcome::InDoubt,
+            });
         };
         let is_gone = if removal.is_guarded {
             client.describe(key).await?.is_some_and(|(seen, _)| replacing(&seen) != *mode)

@@ -33,6 +33,9 @@ use super::{
 };
 use crate::{Error, Result};
 
+/// How often a result is staged, if deletions keep removing it.
+const MAX_ATTEMPTS: usize = 3;
+
 /// The steps in which a new result appears.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Step {
@@ -68,9 +71,30 @@ impl Destination {
         new_id: u64,
         format: &dyn MetadataFormat,
     ) -> Result<()> {
-        let (to, from, id) = (self.child(dest), self.child(new), rand::random());
+        let to = self.child(dest);
         // A result that comes after this is not replaced.
-        let old = to.claim_record().await?;
+        let mut old = to.claim_record().await?;
+        for _ in 1..MAX_ATTEMPTS {
+            let id = rand::random();
+            let outcome = Box::pin(self.try_replace((dest, old, id), (new, new_id), format)).await;
+            // A deletion of the old result may have removed staged files after the claim (journal 3006).
+            let Err(Error::DamagedResult { .. }) = outcome else { return outcome };
+            old = to.claim_record().await?.filter(|claim| claim.is_live(id));
+            if old.is_none() {
+                return outcome;
+            }
+        }
+        Box::pin(self.try_replace((dest, old, rand::random()), (new, new_id), format)).await
+    }
+
+    /// Replaces the result of the claim `old` in `dest` by a copy of `new`, which gets the claim `id`.
+    async fn try_replace(
+        &self,
+        (dest, old, id): (&str, Option<ClaimRecord>, u64),
+        (new, new_id): (&str, u64),
+        format: &dyn MetadataFormat,
+    ) -> Result<()> {
+        let (to, from) = (self.child(dest), self.child(new));
         let replaced = async {
             let contents = from
                 .contents(Revision::first(new_id))

@@ -5,6 +5,7 @@
 //! chunks/ID               written by an owner, and never moved
 //! manifests/ snapshots/ transactions/ overwritten/
 //! __gridshift/contents/   each run's provenance, and a copy of its snapshot, which outlasts its expiry
+//! __gridshift/copy/       on a file system, hard links to the files of recent edits
 //! __gridshift/outline/    the metadata and coordinates that the next snapshot is to have
 //! __gridshift/staged/ID   on a file system, a head that is about to be renamed to `repo`
 //! ```
@@ -12,7 +13,11 @@
 //! Claims, generations and slots are those of any DEST. The contents of Icechunk's files are the
 //! business of `gridshift-formats`.
 
-use std::{collections::BTreeSet, io, time::Duration};
+use std::{
+    collections::BTreeSet,
+    io,
+    time::{Duration, SystemTime},
+};
 
 use bytes::Bytes;
 use object_store::{PutMode, UpdateVersion, path::Path};
@@ -49,6 +54,9 @@ const OUTLINE: &str = "__gridshift/outline/";
 /// The low bits of a chunk's writer are random. The others are the same for all of a slot, so that one
 /// listing of a bucket shows a thousand of its chunks.
 pub(super) const RANDOM_WRITER_BITS: u32 = 44;
+
+/// The most files whose age one call looks at. A coordinator holds their keys.
+const MAX_LISTED_LINKS: usize = 20_000;
 
 /// The name of a file in a repository's `chunks/`.
 pub type ChunkId = [u8; 12];
@@ -387,6 +395,40 @@ impl RepositoryFiles<'_> {
     /// The contents of the file `key`, if it exists. It may have up to `max_bytes`.
     pub async fn read(self, key: &str, max_bytes: u64) -> Result<Option<Bytes>> {
         self.0.client.read(&self.0.final_key(key)?, max_bytes).await
+    }
+
+    /// The length of the file `key`, if it exists.
+    pub async fn len(self, key: &str) -> Result<Option<u64>> {
+        self.0.client.len(&self.0.final_key(key)?).await
+    }
+
+    /// In a folder, gives the file `from` the further name `to`, unless it is gone or that is taken.
+    pub async fn link(self, from: String, to: String) -> Result<()> {
+        let link = move |root: io::Result<OpenRoot>| {
+            let root = root?;
+            root.prepare(&to)?;
+            match if_found(root.copy_as_new(&from, &to)) {
+                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
+                linked => linked.map(drop),
+            }
+        };
+        self.0.client.in_folder("write", link).await.map(drop)
+    }
+
+    /// The first keys in `folder` whose files are older than `age`.
+    pub async fn keys_older_than(self, folder: String, age: Duration) -> Result<Vec<Path>> {
+        let is_old = |time: SystemTime| time.elapsed().is_ok_and(|elapsed| elapsed > age);
+        let keys = self.0.client.first_keys(&folder.into(), MAX_LISTED_LINKS, |_| true).await?;
+        let old = each(&keys, CONCURRENT_COMMIT_REQUESTS, |key| async move {
+            let seen = self.0.client.describe(key).await?;
+            Ok(seen.filter(|(seen, _)| is_old(seen.last_modified.into())).map(|_| key.clone()))
+        });
+        Ok(old.await?.into_iter().flatten().collect())
+    }
+
+    /// Removes `keys` of the bookkeeping, which lie in `folder`.
+    pub async fn remove(self, folder: &str, keys: Vec<Path>) -> Result<()> {
+        self.0.client.remove(&folder.into(), keys).await
     }
 
     /// Durably writes the file `key`, a name that never stands for other contents.

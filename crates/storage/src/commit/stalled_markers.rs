@@ -3,6 +3,12 @@
 //! The marker replaces a file by its `ETag`, which a later file with the same bytes has too. So a deleter records
 //! its markers before it completes them. One whose upload has ended, and whose file is still there, is stalling,
 //! and its key is [guarded](super::guard).
+//!
+//! ```text
+//!   a deleter   opens its markers ► records them ► settles the records of others ► completes ► removes its record
+//! ```
+//!
+//! Of two deleters, at least one sees the other's record (journal 3005).
 
 use std::collections::BTreeSet;
 
@@ -61,17 +67,43 @@ impl Destination {
         self.client.write(&record, envelope::encode(&markers)).await.map(|()| Some(record))
     }
 
-    /// Guards the keys of the markers that killed deleters under `claim` have left stalling.
-    pub(super) async fn settle_markers(&self, claim: u64) -> Result<()> {
-        if !self.client.records_uploads() {
-            return Ok(());
-        }
-        for record in self.client.first_keys(&records_of(claim), DELETE_BATCH, |_| true).await? {
+    /// Makes sure that no marker which other deleters have recorded under `claim` can arrive, or guards its key.
+    /// Returns the keys that it has guarded, or `None` if there is no record but `own`.
+    pub(super) async fn settle_markers(
+        &self,
+        claim: u64,
+        own: Option<&Path>,
+    ) -> Result<Option<BTreeSet<Path>>> {
+        let mut all_guarded = None;
+        for record in self.records_of_others(claim, own).await? {
             let bytes = self.client.read(&record, MAX_RECORD_BYTES).await?.unwrap_or_default();
-            self.guard_stalled(&record, envelope::decode(&bytes).unwrap_or_default()).await?;
+            let markers: Vec<SentMarker> = envelope::decode(&bytes).unwrap_or_default();
+            // An aborted marker looks like a stalled one, so none is aborted while the first are awaited.
+            let guarded = &self.guard_stalled(&record, markers.clone()).await?;
+            let begun_since = each(&markers, CONCURRENT_COMMIT_REQUESTS, |marker| async move {
+                let key = self.final_key(&marker.key)?;
+                let is_settled =
+                    guarded.contains(&key) || self.client.abort_one(&key, &marker.upload).await?;
+                Ok((!is_settled).then(|| marker.clone()))
+            });
+            let begun_since = begun_since.await?.into_iter().flatten().collect();
+            let more = self.guard_stalled(&record, begun_since).await?;
+            all_guarded.get_or_insert_with(BTreeSet::new).extend(guarded.union(&more).cloned());
             self.client.forget_uploads(Some(record)).await?;
         }
-        Ok(())
+        Ok(all_guarded)
+    }
+
+    /// The records of markers under `claim`, but for `own`.
+    pub(super) async fn records_of_others(
+        &self,
+        claim: u64,
+        own: Option<&Path>,
+    ) -> Result<Vec<Path>> {
+        if !self.client.records_uploads() {
+            return Ok(Vec::new());
+        }
+        self.client.first_keys(&records_of(claim), DELETE_BATCH, |key| Some(key) != own).await
     }
 
     /// Guards and returns the keys of those `markers` of a `record` that keep stalling for a few seconds.
@@ -83,7 +115,9 @@ impl Destination {
         let guards = each(&markers, CONCURRENT_COMMIT_REQUESTS, |marker| async move {
             let key = self.final_key(&marker.key)?;
             for _ in 1..SETTLE_POLLS {
-                if self.awaiting(&key, marker).await?.is_none() {
+                if self.awaiting(&key, marker).await?.is_none()
+                    || self.client.len(record).await?.is_none()
+                {
                     return Ok(None);
                 }
                 tokio::time::sleep(SETTLE_POLL_INTERVAL).await;

@@ -11,13 +11,18 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use object_store::path::Path;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::{BOOKKEEPING, Destination, Result, StoreWatch, commit::records::layout, fs::OpenRoot};
+use crate::{
+    BOOKKEEPING, Destination, Error, Result, StoreWatch, commit::records::layout, fs::OpenRoot,
+    retry::NoAnswer,
+};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// A lock that stays unchanged for this long is taken over.
 const ABANDONED_AFTER: Duration = Duration::from_secs(6);
 /// A holder whose own requests have had no answer for this long sends no heartbeat.
 const STALLED_AFTER: Duration = Duration::from_secs(2);
+/// How long the store may fail or be silent, over all requests and their retries. That is more than one request is given.
+const MAX_SILENCE: Duration = Duration::from_secs(40);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How many polls in a row may fail. A long wait makes many requests, and an edit that ends removes the lock's folder.
 const MAX_FAILED_POLLS: u32 = 3;
@@ -45,7 +50,11 @@ impl Destination {
                 Some(_) = heartbeats.next() => {}
                 () = sleep_until(due) => {
                     (due, count) = (Instant::now() + HEARTBEAT_INTERVAL, count + 1);
-                    if watch.silence().duration < STALLED_AFTER {
+                    let silence = watch.silence().duration;
+                    if silence > MAX_SILENCE {
+                        return Err(Error::store("change", self.location(), NoAnswer(silence).into()));
+                    }
+                    if silence < STALLED_AFTER {
                         heartbeats.push(self.client.write(key, format!("{holder} {count}").into()));
                     }
                 }
@@ -60,6 +69,7 @@ impl Destination {
     async fn acquire_lock(&self, holder: &str) -> Result<()> {
         let (key, ours) = (lock_key(), Bytes::from(holder.to_owned()));
         let (mut last_heartbeat, mut changed_at, mut failures) = (None, Instant::now(), 0);
+        let mut answered_at = Instant::now();
         loop {
             let poll = async {
                 let asked_at = Instant::now();
@@ -76,8 +86,11 @@ impl Destination {
             };
             match poll.await {
                 Ok(true) => return Ok(()),
-                Ok(false) => failures = 0,
+                Ok(false) => (failures, answered_at) = (0, Instant::now()),
                 Err(error) if failures == MAX_FAILED_POLLS => return Err(error),
+                Err(error) if failures > 0 && answered_at.elapsed() > MAX_SILENCE => {
+                    return Err(error);
+                }
                 Err(_) => failures += 1,
             }
             sleep(POLL_INTERVAL).await;
