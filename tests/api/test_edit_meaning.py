@@ -6,6 +6,7 @@ import numcodecs
 import numpy as np
 import pytest
 import xarray as xr
+import zarr
 
 import gridshift as gs
 from support import gridshift, tree_hashes
@@ -21,10 +22,11 @@ pytestmark = pytest.mark.filterwarnings("ignore")
 class Store:
     def __init__(self, folder, cluster):
         self.path, self._cluster, self._numbers = folder / "out.zarr", cluster, itertools.count()
+        self._folder = folder
 
     def lazy(self, data, encoding=None, **options):
         """`data` from a NetCDF file."""
-        data.to_netcdf(path := self.path.with_name(f"{next(self._numbers)}.nc"), encoding=encoding)
+        data.to_netcdf(path := self._folder / f"{next(self._numbers)}.nc", encoding=encoding)
         return gs.source(path, **options)
 
     def write(self, data, **how):
@@ -296,6 +298,31 @@ CONVERSIONS = {
 }
 
 
+@pytest.mark.parametrize(
+    ("units", "convert"),
+    [
+        ("K", lambda data: (data + data) / 2 - 273.15),
+        ("K", lambda data: (DATA.t2m[0].drop_vars("time") > 0) * (data - 273.15)),
+        ("K", lambda data: (data - 273.15).interpolate_na("time")),
+        ("kg m-2 s-1", lambda data: (data + data) * 86400),
+    ],
+)
+def test_a_conversion_is_noticed_beside_other_operands(store, units, convert):
+    early(data := with_attrs("t2m", units=units)).to_zarr(store.path)
+    store.refuses("units", convert(store.lazy(late(data)).t2m).rename("t2m"), **APPEND)
+
+
+@pytest.mark.parametrize(
+    "correct",
+    [lambda t: (t - 273.15) * 1.01 + 273.15, lambda t: t + (t - 273.15) * (t > 0)],
+    ids=["there and back", "a term"],
+)
+def test_a_correction_may_be_computed_in_degrees_celsius(store, correct):
+    DATA.to_zarr(store.path)
+    stored = store.write(correct(store.lazy(DATA).t2m), **AUTO)
+    xr.testing.assert_allclose(stored.t2m, correct(DATA.t2m))
+
+
 @pytest.mark.parametrize(("units", "convert"), CONVERSIONS.items(), ids=CONVERSIONS)
 def test_converted_values_without_units_do_not_join_unconverted_ones(store, units, convert):
     early(data := with_attrs("t2m", units=units)).to_zarr(store.path)
@@ -335,3 +362,54 @@ def test_an_empty_store_is_judged_by_its_units(store):
 def test_a_store_without_units_takes_kelvins_whatever_it_holds(store):
     store.write(store.lazy(early()) * 0 + 1)
     xr.testing.assert_equal(late(store.write(late(), **APPEND)), late())
+
+
+@pytest.mark.parametrize(
+    ("attrs", "encoding"),
+    [
+        ({"valid_min": np.int16(0)}, {"dtype": "i2", "scale_factor": 0.01, "_FillValue": -999}),
+        ({"valid_range": np.float32([0, 400])}, {"_FillValue": np.float32(-9.96921e36)}),
+    ],
+)
+def test_a_missing_value_need_not_lie_in_the_valid_range(store, attrs, encoding):
+    data = with_attrs("t2m", DATA.clip(max=300), **attrs)
+    data.t2m[:, 0, 0] = np.nan
+    early(data).to_zarr(store.path, encoding={"t2m": encoding})
+    stored = store.write(store.lazy(late(data).drop_attrs()) + 0, **APPEND)
+    xr.testing.assert_allclose(stored.t2m, data.t2m, atol=0.01)
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+@pytest.mark.parametrize("group", ["daily", "model/daily"])
+def test_a_group_is_not_changed_behind_the_consolidated_metadata_of_its_root(
+    store, zarr_format, group
+):
+    root = store.path
+    early().to_zarr(root, group=group, zarr_format=zarr_format, consolidated=False)
+    store.path = root / group
+    store.write(store.lazy(DATA).isel(time=[4]), **APPEND)
+    zarr.consolidate_metadata(root)
+    store.refuses("consolidated", DATA.isel(time=[5]), **APPEND)
+    store.refuses("consolidated", DATA.isel(time=slice(5)).rename(t2m="other"), mode="a")
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_an_append_leaves_out_no_group_that_inherits_its_labels(store, zarr_format):
+    flags = early().rename(t2m="flag")
+    xr.DataTree.from_dict({"/": early(), "/a/qc": flags}).to_zarr(
+        store.path, zarr_format=zarr_format
+    )
+    store.refuses("a/qc/flag", late(), **APPEND)
+    store.write(early() + 1, **AUTO)
+    flags.to_zarr(store.path, group="a/qc", mode="a", zarr_format=zarr_format)
+    store.write(late(), **APPEND)
+
+
+@pytest.mark.parametrize("labels", [DATA.time.values, list("abcdefgh")], ids=["dates", "names"])
+def test_auxiliary_labels_tell_the_place_along_a_dimension_without_an_index(store, labels):
+    (data := DATA.drop_vars("time").assign_coords(label=("time", labels))).to_zarr(store.path)
+    store.refuses("label has other values", late(data), region={"time": slice(4)})
+    store.write(late(data), region={"time": slice(4, 8)})
+    if data.label.dtype.kind == "M":
+        store.refuses("repeat the label", late(data), **APPEND)
+        store.write(data.assign_coords(label=data.label + np.timedelta64(8, "D")), **APPEND)

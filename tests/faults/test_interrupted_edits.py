@@ -12,7 +12,7 @@ import xarray as xr
 import zarr
 
 import gridshift as gs
-from support import files, gridshift, wait_until
+from support import files, gridshift, start, wait_until
 from support.data.archives import weather, write
 from support.faults import STORES_ERROR, Gate, Proxy, Recorder, completion_of, last_reply
 
@@ -165,6 +165,33 @@ def test_a_running_edit_is_awaited_and_not_aborted(bucket, s3, tmp_path):
     assert not files(bucket.folder / "__gridshift")
 
 
+def test_a_job_waits_for_an_append_to_its_source(bucket, s3):
+    bucket.by_xarray(days(0, 4), encoding=CHUNKS)
+    run = ("run", bucket.url, dest := bucket.source.with_name("max.zarr"), "--reduce=max")
+    with (
+        Recorder(s3, rb"GET \S*out.zarr/__gridshift/edit ") as looks,
+        Gate(s3, FIRST_MOVE) as gate,
+        bucket.start(APPEND, days(4, 12), gate.node_env()),
+    ):
+        gate.wait_for_sender()
+        with start(*run, env=looks.node_env()) as job:
+            wait_until(lambda: looks.held or job.poll() is not None, "the job's look at the lock")
+            gate.deliver()
+    if job.returncode:  # It waits for some seconds only, which a busy machine may take.
+        assert looks.held
+        gridshift(*run)
+    xr.testing.assert_equal(gs.open(dest).t2m, DATA.t2m.max("time"))
+
+
+def test_a_job_says_what_finishes_a_killed_append_to_its_source(bucket):
+    bucket.by_xarray(days(0, 4), encoding=CHUNKS)
+    bucket.kill_at(FIRST_MOVE, APPEND, days(4, 12))
+    plan = ("plan", bucket.url, "--reduce=max")
+    assert "gridshift.source" in gridshift(*plan, status=2)["error"]
+    assert gs.source(bucket.url).sizes["time"] == 12
+    gridshift(*plan)
+
+
 def test_a_claim_that_ends_before_it_is_read_is_a_lost_race(bucket, s3):
     bucket.by_xarray(DATA * 0, encoding=CHUNKS)
     with (
@@ -263,10 +290,32 @@ def test_a_correction_that_is_killed_as_it_reports_is_not_repeated_unasked(bucke
 def test_a_correction_that_was_given_up_is_not_repeated_unasked(bucket):
     bucket.by_xarray(days(0, 4), encoding=CHUNKS)
     bucket.kill_at(LAST_MOVE, IN_PLACE)
-    bucket.by_zarr().attrs["title"] = "Checked"
+    expected = days(0, 4) + 1
+    expected.t2m[0, 0, 0] = bucket.by_zarr()["t2m"][0, 0, 0] = 1
     with pytest.raises(gs.GridshiftError, match="was given up"):
         bucket.run(IN_PLACE)
+    bucket.holds(expected)
+
+
+@pytest.mark.parametrize(("zarr_format", "key"), [(3, "title"), (2, "title"), (3, "history")])
+def test_a_killed_correction_is_finished_after_an_attribute_was_set(bucket, zarr_format, key):
+    bucket.by_xarray(days(0, 4), encoding=CHUNKS, zarr_format=zarr_format)
+    bucket.kill_at(completion_of("out.zarr/t2m/(c/)?1"), IN_PLACE)
+    store = gs.stores.zarr_store(bucket.url, read_only=False)
+    zarr.open_group(store, use_consolidated=False).attrs[key] = "Checked"
+    zarr.consolidate_metadata(store)
+    bucket.run(IN_PLACE)
     bucket.holds(days(0, 4) + 1)
+    assert xr.open_zarr(bucket.folder).attrs[key].startswith("Checked")
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_a_killed_region_hides_no_variable_that_xarray_has_added_since(bucket, zarr_format):
+    bucket.by_xarray(DATA, encoding=CHUNKS, zarr_format=zarr_format)
+    bucket.kill_at(completion_of("out.zarr/t2m/(c/)?1"), REGION, days(2, 4) + 1)
+    bucket.by_xarray(first := DATA.isel(time=0, drop=True).rename(t2m="first"), mode="a")
+    bucket.run(REGION, days(2, 4))
+    bucket.holds(DATA.merge(first))
 
 
 def test_an_append_that_is_given_up_among_its_documents_leaves_a_whole_store(bucket):

@@ -354,6 +354,16 @@ def test_the_stalled_marker_of_a_second_deleter_spares_later_results(
     assert any(b'"t2m/c/0/0/0"' in guard.read_bytes() for guard in guards)
 
 
+@pytest.mark.xfail(reason="it looks like a marker that was aborted", raises=AssertionError)
+def test_a_marker_that_stalls_for_over_15_minutes_spares_later_results(s3, source, pool):
+    gridshift("run", source, url := f"{s3.bucket()}/out.zarr", *OLD, env=s3.env)
+    with stalled_completion(s3, url, pool, functools.partial(gridshift, "delete", url)):
+        for guard in files(s3.path(url) / "__gridshift/guard"):
+            os.utime(guard, (1, 1))
+        rerun = gridshift("run", source, url, *OLD, env=s3.env, status=None)
+    assert rerun["state"] != "committed" or gridshift("verify", url, env=s3.env)
+
+
 def test_a_marker_stalls_whose_repeat_by_a_gateway_is_refused(s3, source, pool):
     gridshift("run", source, url := f"{s3.bucket()}/out.zarr", *OLD, env=s3.env)
     with Gate(s3, completion_of(r"/out\.zarr/t2m/c/0/0/0")) as gate:

@@ -86,3 +86,25 @@ def test_a_result_that_only_grows_can_always_be_read(readings, data, part, chunk
     found = readings(data.isel(part), data, chunks)
     assert all(seen is not None and seen.isel(part).equals(data.t2m[part]) for seen in found)
     assert found[-1].equals(data.t2m)
+
+
+@pytest.mark.xfail(reason="its chunk gets another shape", raises=AssertionError)
+def test_a_curvilinear_grid_that_grows_can_always_be_read(readings):
+    data = weather(800, (4, 6))
+    data = data.assign_coords(height=data.t2m[0].fillna(0).drop_vars("time"))
+    assert all(seen is not None for seen in readings(data.isel(lat=slice(3)), data, TILES))
+
+
+@pytest.mark.xfail(reason="xarray asks for nothing that could tell it", raises=AssertionError)
+def test_a_read_that_spans_a_whole_update_is_no_mixture(tmp_path):
+    def update(data):
+        data.to_zarr(source := tmp_path / "in", mode="w")
+        gridshift("run", source, dest, TILES, "--update")
+
+    dest = tmp_path / "out"
+    update(DATA)
+    opened = xr.open_zarr(dest).t2m
+    first_year = opened[:365].load()
+    update(DATA + 1)
+    seen = xr.concat([first_year, opened[365:].load()], "time")
+    assert seen.equals(DATA.t2m) or seen.equals(DATA.t2m + 1)

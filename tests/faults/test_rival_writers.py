@@ -6,6 +6,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+import zarr
 
 import gridshift as gs
 from support import files, gridshift, wait_until
@@ -105,6 +106,35 @@ def test_an_update_that_met_a_full_store_is_installed_once_there_is_room(source,
     assert "No space left" in failed["error"]
     wait_until(lambda: gridshift("verify", dest, status=None)["complete"], "the last step", 90)
     assert gs.open(dest).t2m.equals(YEARS.max())
+
+
+@pytest.mark.xfail(reason="a bucket replaces one key at a time", raises=AssertionError)
+def test_a_killed_overwrite_leaves_the_old_result_or_the_new(s3, source):
+    gridshift("run", source, url := f"{s3.bucket()}/out.zarr", *MIN, env=s3.env)
+    with Gate(s3, completion_of(r"/out\.zarr/t2m/c/")) as gate:
+        gate.kill_sender("run", source, url, *MAX, "--overwrite")
+    assert (s3.path(url) / "zarr.json").exists()
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="run `make strace` as root")
+@pytest.mark.xfail(reason="a rename has no condition", raises=KeyError)
+def test_an_attribute_that_is_set_just_before_its_document_is_replaced_stays(source, new_cluster):
+    cluster, dest = new_cluster(1), source.with_name("out.zarr")
+    cluster.run(source, dest, *MIN, "--isel=time=0:365")
+    strace = ["strace", "-f", "-y", f"-p{cluster.nodes[0].pid}", "-P", dest / "t2m"]
+    strace += ["--trace=?renameat,renameat2", "--inject=?renameat,renameat2:delay_enter=500s"]
+    with subprocess.Popen(strace, stderr=subprocess.PIPE, bufsize=0) as tracer:
+        try:
+            assert b"attached" in tracer.stderr.readline()
+            job, seen = cluster.submit(source, dest, *MIN, "--update"), b""
+            while b'"zarr.json"' not in seen:
+                seen += (sent := tracer.stderr.read(4096))
+                assert sent
+            zarr.open_array(dest / "t2m").attrs["status"] = "checked"
+        finally:
+            tracer.kill()
+    cluster.wait(job)
+    assert zarr.open_array(dest / "t2m").attrs["status"] == "checked"
 
 
 def test_a_killed_overwrite_is_finished_after_its_uploads_have_expired(s3, source):

@@ -18,6 +18,7 @@ import xarray as xr
 import gridshift as gs
 from support import BINARY, files, gridshift, tree_hashes
 from support.data.archives import weather
+from support.data.repositories import commit, read
 from support.faults import Gate
 from support.servers.s3 import S3Server
 
@@ -116,6 +117,15 @@ def test_it_is_finished_appended_to_and_deleted(cluster, home, history, suffix):
     assert not files(dest)
 
 
+def test_a_repository_with_an_added_map_is_updated(cluster, home):
+    with commit(dest := home / "updated-v3.icechunk") as store:
+        mask = maxima(2000, 2000).compute()[0].drop_vars("time").rename("mask")
+        mask.to_zarr(store, mode="a", consolidated=False)
+    cluster.run(source(2000, 2002), dest, *YEARLY[:2], "--update")
+    assert read(dest).t2m.equals(maxima(2000, 2002).compute())
+    assert read(dest)["mask"].equals(mask)
+
+
 def with_gaps(path, steps=slice(0), rows=slice(None)):
     data = weather(30, (2, 2), "2010-01-01").fillna(280)
     data.t2m[steps, rows] = np.nan
@@ -134,6 +144,13 @@ def test_a_plain_run_that_fills_does_not_replace_it(cluster, home):
 def test_its_first_update_tells_a_lost_chunk_from_a_gap(cluster, home, name, rows, status):
     now = with_gaps(home / "in", slice(10, 20), rows)
     cluster.run(now, home / name, *FILLING, "--update", status=status)
+
+
+def test_its_first_update_notices_a_gap_that_has_moved(cluster, home):
+    before = gs.open(dest := home / "filled-outage").load()
+    refused = cluster.run(with_gaps(home / "in", slice(10)), dest, *FILLING, "--update", status=1)
+    assert "lose data" in refused["error"]
+    assert gs.open(dest, partial=True).equals(before)
 
 
 def test_its_first_update_may_ask_for_other_quantiles(cluster, home):

@@ -10,7 +10,7 @@ import pytest
 import zarr
 
 import gridshift as gs
-from support import files, gridshift, tree_hashes
+from support import files, gridshift, start, tree_hashes
 from support.data.archives import chunk_path, weather, write
 from support.data.repositories import commit, read, repository, snapshots
 from support.faults import Held
@@ -151,6 +151,37 @@ def test_a_result_verifies_after_an_edit_has_overtaken_an_update(cluster, source
     assert cluster.wait(job, status=None)["state"] != "committed"
     assert read(dest).t2m[0].max() == 1
     gridshift("verify", dest)
+
+
+@pytest.mark.parametrize("then", ["reset", "expiry", "expiry without a record"])
+def test_a_job_that_is_restored_from_a_backup_does_not_commit_twice(
+    new_cluster, source, dest, then
+):
+    nodes = new_cluster(1)
+    with Held(chunk_path(source, 3)) as held:
+        run = ("run", source, dest, *MAX, "--overwrite", "--cluster", nodes.location)
+        client = start(*run)
+        held.wait_for_reader()
+        (job,) = (job["id"] for job in nodes.status()["jobs"])
+        nodes.kill()
+    backup = shutil.copytree(nodes.location, nodes.home / "backup")
+    with client:
+        nodes.add()
+        nodes.wait(job)
+    nodes.kill()
+    if then == "reset":
+        repository(dest).reset_branch("main", snapshots(dest)[0])
+    else:
+        correct_january(dest)
+        expire(dest)
+    for record in dest.glob("__gridshift/*/generations/*.published") if "record" in then else ():
+        record.unlink()
+    before = snapshots(dest)
+    shutil.rmtree(nodes.location)
+    backup.rename(nodes.location)
+    nodes.add()
+    nodes.wait(job)
+    assert snapshots(dest) == before
 
 
 def test_a_result_verifies_after_its_manifests_were_rewritten(dest):

@@ -250,6 +250,22 @@ def test_a_source_may_be_reordered_extended_and_described_anew(cluster, tmp_path
     assert update(cluster, dest, stored(data, tmp_path / "moved")).t2m.equals(data.t2m)
 
 
+@pytest.mark.parametrize(
+    "names",
+    [{"lat": [1492, 1317, 1152, 1026]}, {"lat": range(4), "name": ("lat", list("abcd"))}],
+    ids=["numbers", "names"],
+)
+def test_a_station_with_a_name_may_get_another_height_and_last_report(cluster, tmp_path, names):
+    def archive(days):
+        described = {"height": np.arange(4) + days, "last": DATA.time.values[days - 4 : days]}
+        data = DATA.isel(time=slice(days)).assign_coords(names)
+        return data.assign_coords({name: ("lat", own) for name, own in described.items()})
+
+    update(cluster, dest := tmp_path / "out", stored(archive(10), tmp_path / "in"))
+    assert update(cluster, dest, stored(archive(20), tmp_path / "in")).t2m.equals(archive(20).t2m)
+    check_is_refused(cluster, dest, stored(archive(20).isel(lat=[0, 1, 3]), tmp_path / "in"), "lat")
+
+
 def test_steps_between_those_that_were_read_may_go(cluster, tmp_path):
     for data in (DATA, DATA.drop_isel(time=range(365, 400))):
         t2m = stored(data, tmp_path / "in")

@@ -1,7 +1,9 @@
 //! Opening a source: this is the only file that finds out which format it has.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use gridshift_storage::{Location, ObjectReader, StoreProvider};
+use gridshift_storage::{
+    Destination, Error as StorageError, Location, ObjectReader, StoreProvider,
+};
 
 use crate::{
     Catalog, CatalogQuery, Error, Result, SourceError, Synthetic,
@@ -20,6 +22,8 @@ use crate::{
 
 /// How many stores of a list are opened at once.
 const CONCURRENT_STORES: usize = 8;
+/// How many running edits of a source are waited for, one after another.
+const MAX_AWAITED_EDITS: usize = 8;
 /// How many folders above a source a repository is looked for in.
 const MAX_GROUP_DEPTH: usize = 4;
 
@@ -127,7 +131,7 @@ async fn open_unless_set(
     }
     let found = match Box::pin(files::named(stores, location, &query.access)).await? {
         Some(named) => Found::Named(named),
-        None => match ZarrCatalog::open(stores, location, query).await {
+        None => match Box::pin(open_zarr(stores, location, query)).await {
             Err(unknown @ Error::Source(SourceError::UnknownFormat(_))) => {
                 Box::pin(find_other(stores, location, query)).await?.ok_or(unknown)?
             }
@@ -212,4 +216,22 @@ async fn virtual_store(objects: &ObjectReader, group: &str) -> Result<Option<Vir
         None => kerchunk::parquet::open(objects, group).await,
         store => Ok(store),
     }
+}
+
+/// Opens a Zarr store, and does so again if an edit was in its last step meanwhile.
+async fn open_zarr(
+    stores: &dyn StoreProvider,
+    location: &Location,
+    query: &CatalogQuery,
+) -> Result<ZarrCatalog> {
+    for _ in 0..MAX_AWAITED_EDITS {
+        let opened = ZarrCatalog::open(stores, location, query).await;
+        let Err(Error::Storage(StorageError::UnfinishedUpdate { dest, .. })) = &opened else {
+            return opened;
+        };
+        if !Destination::new(stores.store(dest)?, dest.clone()).await_edit().await? {
+            return opened;
+        }
+    }
+    ZarrCatalog::open(stores, location, query).await
 }

@@ -77,7 +77,7 @@ class Coding:
                 converted = self._encode(values)
                 is_kept = self._are_close(*comparable(values, self.decode(converted)))
                 if checks_range and values.dtype.kind in "iuf":
-                    is_kept = is_kept & ~self._are_invalid(converted, values.values)
+                    is_kept = is_kept & ~self._are_invalid(converted, values)
             except (TypeError, ValueError, OverflowError, AttributeError):
                 is_kept = np.zeros(values.shape, bool)
         if not is_kept.all():
@@ -111,16 +111,14 @@ class Coding:
         values = self.decode(numbers)
         if values.dtype.kind not in "iuf":
             return True
-        is_invalid = self._are_invalid(numbers.reshape(-1), values.values)
-        return not (is_invalid & values.notnull().values).any()
+        return not self._are_invalid(numbers.reshape(-1), values).any()
 
-    def _are_invalid(self, numbers: np.ndarray, values: np.ndarray) -> np.ndarray:
+    def _are_invalid(self, numbers: np.ndarray, values: xr.Variable) -> np.ndarray:
         """A range bounds the stored `numbers`. One in floats may instead bound their `values`."""
         kinds = {np.asarray(self.attrs[key]).dtype.kind for key in _RANGE if key in self.attrs}
         is_ambiguous = "f" in kinds or "_Unsigned" in self.attrs
-        return np.asarray(
-            self._is_outside(numbers) & (not is_ambiguous or self._is_outside(values))
-        )
+        is_outside = self._is_outside(numbers) & values.notnull().values
+        return np.asarray(is_outside & (not is_ambiguous or self._is_outside(values.values)))
 
     def _is_outside(self, numbers: np.ndarray) -> np.ndarray:
         ends = self.attrs.get("valid_min", -np.inf), self.attrs.get("valid_max", np.inf)

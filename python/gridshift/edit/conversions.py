@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import math
 import re
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 
 from gridshift.api.logical_plan import Node
@@ -35,10 +36,11 @@ _FACTORS_OF_UNITS: dict[str, list[float]] = {
 """For the other usual units, the factors by which they are usually converted."""
 _CONSTANT_TOLERANCE = 1e-3
 """People also write 273 or 273.16, and 9.81."""
+_MAX_STEPS = 10_000
 _KEEP_UNITS = frozenset(
     {"positive", "mask", "where", "maximum", "minimum", "fmax", "fmin", "rint", "floor", "ceil"}
     | {"float32", "float64", "mean", "min", "max", "median", "quantile", "first", "last"}
-    | {"ffill", "bfill", None}
+    | {"sum", "ffill", "bfill", "interpolate_na", None}
 )
 
 
@@ -48,25 +50,30 @@ class Arithmetic:
 
     scale: float
     offset: float
-    original_units: str | None
+    original_units: str
 
     @classmethod
-    def behind(cls, node: Node) -> Arithmetic:
-        """What the last steps to `node` add to their input, and multiply it by."""
-        scale, offset = 1.0, 0.0
-        while node.inputs and node.op != "function":
+    def behind(cls, result: Node) -> set[Arithmetic]:
+        """For each input of the last steps to `result`, the constants that they apply to it."""
+        found, seen, pending = set[Arithmetic](), set[object](), [(result, 1.0, 0.0)]
+        while pending and len(seen) < _MAX_STEPS:
+            node, scale, offset = pending.pop()
+            if (step := (id(node), scale, offset)) in seen:
+                continue
+            seen.add(step)
+            if not (operands := _operands_with_units(node)):
+                described = (
+                    node.opened.variables[node.fields["variables"][0]] if node.opened else {}
+                )
+                found.add(cls(scale, offset, str(described.get("units") or "")))
+                continue
             function, constant = node.function(), _constant_operand(node)
             if function in ("add", "subtract") and constant is not None:
                 offset += scale * constant * (1 if function == "add" else -1)
             elif function in ("multiply", "divide") and constant:
                 scale *= constant if function == "multiply" else 1 / constant
-            elif function not in _KEEP_UNITS and function != "sum":
-                break
-            if not (values := node.value_inputs() if node.op == "map" else node.inputs):
-                break
-            node = values[0]
-        described = node.opened.variables[node.fields["variables"][0]] if node.opened else {}
-        return cls(scale, offset, described.get("units"))
+            pending += [(operand, scale, offset) for operand in operands]
+        return found
 
     def converts(self, units: str) -> bool:
         """Whether this is a usual conversion from `units` to others."""
@@ -81,12 +88,27 @@ class Arithmetic:
         )
 
     def _is(self, scale: float, offset: float) -> bool:
-        pairs = ((self.scale, scale), (self.offset, offset))
+        # Nothing else has the offset of absolute zero, whatever the factor of a mean may be.
+        pairs = [(self.offset, offset), *[(self.scale, scale)] * (abs(offset) < 200)]
         return all(math.isclose(*pair, rel_tol=_CONSTANT_TOLERANCE) for pair in pairs)
 
 
 def _are_spelled(pattern: str, *units: object) -> bool:
     return all(re.fullmatch(pattern, str(own).strip().lower()) for own in units)
+
+
+def _operands_with_units(node: Node) -> Sequence[Node]:
+    """The inputs whose units `node` passes on, but for a constant."""
+    if not node.inputs or node.op == "function":
+        return ()
+    function = node.function()
+    operands = node.value_inputs() if node.op == "map" else node.inputs
+    if function in ("add", "multiply"):
+        return operands
+    if function in ("subtract", "divide"):
+        is_of_constant = len(operands) == 1 and _constant_operand(node) is None
+        return () if is_of_constant else operands[:1]
+    return operands[:1] if function in _KEEP_UNITS else ()
 
 
 def _constant_operand(node: Node) -> float | None:
@@ -100,10 +122,14 @@ def _constant_operand(node: Node) -> float | None:
     return None if is_reflected else float(constants[0])
 
 
-def check_units(name: str, arithmetic: Arithmetic, ours: object, theirs: object) -> None:
-    """Refuses the variable `name` if `arithmetic` converts `theirs`, the store's units, and the
+def check_units(name: str, terms: Collection[Arithmetic], ours: object, theirs: object) -> None:
+    """Refuses the variable `name` if its `terms` convert `theirs`, the store's units, and the
     request does not say in `ours` what that gives."""
-    if theirs and not ours and arithmetic.converts(str(theirs)):
+    if ours or not theirs:
+        return
+    converting = {term for term in terms if term.converts(str(theirs))}
+    # Beside a term in the store's units, a converted one is part of a correction.
+    if converting and all(term in converting or term.original_units != theirs for term in terms):
         raise RequestRefused(
             f"{name} has no units, and its arithmetic is that of a conversion from {theirs!r}, "
             "which are its units in the store\n"

@@ -99,7 +99,9 @@ class Patch(BasicStore):
 
     def consolidate(self, others: Iterable[str] = ()) -> None:
         """Copies the written documents and `others` into any consolidated metadata."""
-        keys = sorted(key for key in {*self._written, *others} if key.endswith(DOCUMENTS))
+        keys = sorted(
+            key for key in {*self._written, *others} - {".zmetadata"} if key.endswith(DOCUMENTS)
+        )
         documents = {key: self.read_document(key) for key in keys}
         with self.document("zarr.json") as root, self.document(".zmetadata") as of_version_2:
             if copies := root.get("consolidated_metadata"):
@@ -113,3 +115,10 @@ class Patch(BasicStore):
 def read_document(store: Store, key: str) -> dict[str, Any] | None:
     found = sync(store.get(key, default_buffer_prototype()))
     return None if found is None else dict(json.loads(found.to_bytes()))
+
+
+def names_in(store: Store, folder: str) -> list[str]:
+    async def listed() -> list[str]:  # A bucket's listing must begin in the event loop.
+        return [name async for name in store.list_dir(folder)]
+
+    return sync(listed())

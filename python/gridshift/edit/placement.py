@@ -129,7 +129,10 @@ def _written(
         dims = set(old[name].dims)
         # As ERA5's `expver`, which a revision changes.
         is_auxiliary = name in old.coords and name not in old.indexes
-        if is_auxiliary and in_part <= dims and not dims.isdisjoint(edit.dims_in(old)):
+        # Without an index, it is all that tells whether the region is in its place.
+        is_placed = all(dim in old.indexes and dim in new.indexes for dim in in_part)
+        is_along = in_part <= dims and not dims.isdisjoint(edit.dims_in(old))
+        if is_auxiliary and is_placed and is_along:
             described[name] = {other for other in variables if dims <= set(old[other].dims)}
     return written | {name for name in shared if described.get(name) and described[name] <= written}
 

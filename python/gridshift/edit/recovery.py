@@ -7,9 +7,8 @@ from dataclasses import dataclass
 from typing import Any
 
 from zarr.abc.store import Store
-from zarr.core.sync import sync
 
-from gridshift.edit.patch import DOCUMENTS, Patch, read_document
+from gridshift.edit.patch import DOCUMENTS, Patch, names_in, read_document
 
 
 @dataclass(frozen=True)
@@ -27,11 +26,11 @@ class Unfinished:
         # The records are absent, or are being removed. The engine reports any that are damaged.
         with contextlib.suppress(KeyError, ValueError, OSError):
             folder = f"{record('claim.json')['id']:016x}/revisions"
-            names = _names(store, f"__gridshift/{folder}")
+            names = names_in(store, f"__gridshift/{folder}")
             published = [int(name.split(".")[0]) for name in names if name.endswith(".published")]
             current = max(published, default=0)
             if (number := record(f"{folder}/{current}.next")) != current and "edit" in (
-                _names(store, f"__gridshift/{folder}/{number}")
+                names_in(store, f"__gridshift/{folder}/{number}")
             ):
                 return cls(record(f"{folder}/{number}/update.json")["description"])
         return None
@@ -44,7 +43,7 @@ def complete_documents(patch: Patch, zarr_format: int) -> None:
     metadata gets the arrays' documents.
     """
     arrays, sizes = {}, dict[str, int]()
-    for name in set(_names(patch, "")) - {*DOCUMENTS, ".zgroup", "__gridshift"}:
+    for name in set(names_in(patch, "")) - {*DOCUMENTS, ".zgroup", "__gridshift"}:
         key = f"{name}/zarr.json" if zarr_format == 3 else f"{name}/.zarray"
         if "shape" in (array := patch.read_document(key) or {}):
             dims = array.get("dimension_names") or ()
@@ -58,10 +57,3 @@ def complete_documents(patch: Patch, zarr_format: int) -> None:
             if dims and None not in dims:
                 array["shape"] = [sizes[dim] for dim in dims]
     patch.consolidate(arrays)
-
-
-def _names(store: Store, folder: str) -> list[str]:
-    async def listed() -> list[str]:  # A bucket's listing must begin in the event loop.
-        return [name async for name in store.list_dir(folder)]
-
-    return sync(listed())

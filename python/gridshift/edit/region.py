@@ -81,7 +81,7 @@ def check_follows(dim: Hashable, new: xr.Dataset, old: xr.Dataset) -> None:
     if (dim in new.indexes) != (dim in old.indexes):
         raise RequestRefused(f"only one of the store and the new data has labels along {dim}")
     if dim not in new.indexes:
-        return
+        return _check_dates_are_new(dim, new, old)
     added, stored = _labels(dim, new, old)
     joined = stored.append(added) if len(stored) else added
     repeats = added[joined.duplicated()[len(stored) :]]
@@ -99,6 +99,22 @@ def check_follows(dim: Hashable, new: xr.Dataset, old: xr.Dataset) -> None:
             f"appending would leave {dim} out of order: the store ends at {stored[-1]}, and the "
             f"new labels run from {added[0]} to {added[-1]}\n  Append only what comes later."
         )
+
+
+def _check_dates_are_new(dim: Hashable, new: xr.Dataset, old: xr.Dataset) -> None:
+    """Refuses steps that are dated by an auxiliary coordinate, as WRF's are, if all are stored."""
+    along = [name for name, own in old.coords.items() if own.dims == (dim,)]
+    # With a second coordinate, they may be reports that share a time.
+    for name in along if len(along) == 1 and old.sizes[dim] > 1 else ():
+        if name in new.coords and new[name].dims == (dim,):
+            dates = comparable(new.variables[name], old.variables[name])
+            added, stored = (own.to_index() for own in dates)
+            is_time = hasattr(stored, "year") and stored.is_unique and _is_sorted(stored)
+            if is_time and added.isin(stored).all():
+                raise RequestRefused(
+                    f"appending would repeat the label {name}={added[0]}\n"
+                    "  Select what comes after the store's last, or rewrite steps with region."
+                )
 
 
 def _labels(dim: Hashable, new: xr.Dataset, old: xr.Dataset) -> list[Any]:

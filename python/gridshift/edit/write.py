@@ -24,6 +24,7 @@ from zarr.core.sync import collect_aiterator, sync
 from gridshift import engine, stores
 from gridshift.edit import history
 from gridshift.edit.conversions import Arithmetic, check_units
+from gridshift.edit.groups import check_is_not_consolidated_above, check_no_group_inherits
 from gridshift.edit.links import all_linked
 from gridshift.edit.opened import Opened
 from gridshift.edit.patch import Patch
@@ -62,7 +63,7 @@ class NewData:
     changes_input: bool
     """Whether it reads a variable of the store that it also writes."""
     reads_others: bool
-    arithmetic: Mapping[str, Arithmetic]
+    arithmetic: Mapping[str, Collection[Arithmetic]]
     edits_before_copy: Collection[str] | None
     """If the request holds values that xarray has read from the store, the edits that they have."""
 
@@ -82,6 +83,7 @@ class _Computed:
 
 def write(edit: Edit, plan: Callable[[Target], NewData], target: Target) -> xr.Dataset:
     """Makes the `edit` exactly once, and opens the whole store lazily."""
+    check_is_not_consolidated_above(target.location)
     while True:
         call_id = secrets.token_hex(8)
         target, snapshot, own_mark = _apply(edit, plan, target, call_id)
@@ -305,6 +307,8 @@ def _place(
         ours, theirs = (side.stored[name].attrs.get("units") for side in (new, old))
         check_units(name, data.arithmetic[name], ours, theirs)
     check_fits(placement, new, old, edit.append_dim)
+    if edit.append_dim is not None:
+        check_no_group_inherits(edit.append_dim, old)
     # `gridshift.open` shows the groups of a result only while its root has no variable.
     if target.version and not old.stored.variables and claim_at(target.location):
         raise RequestRefused(

@@ -19,6 +19,7 @@ mod listing;
 mod merge;
 mod node;
 mod protection;
+mod rechunked;
 mod references;
 mod result;
 mod spare_links;

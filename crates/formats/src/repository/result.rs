@@ -16,7 +16,8 @@ use super::{
     commit::MAX_ATTEMPTS,
     file::in_other_bytes,
     merge::merge,
-    node::{Nodes, ZarrKey, add_manifests, manifests_of, new_node},
+    node::{Nodes, ZarrKey, add_manifests, have_same_values, manifests_of, new_node},
+    rechunked::take_chunks,
     references::{Chunk, Chunks, full_boxes, indices_in, manifest_id},
     tip::{Kept, Origin, Run, Tip, Tree},
 };
@@ -75,22 +76,25 @@ impl Repository<'_> {
             return Err(self.conflict(&tip, "there is other data"));
         }
         let (mut nodes, coordinates) = self.outline(&metadata.objects, &tip, 0)?;
-        for (path, chunks) in coordinates {
+        for (path, chunks) in coordinates.clone() {
             let Some(node) = nodes.get_mut(&path) else { continue };
             for (extents, chunks) in full_boxes(chunks) {
                 let object_id = manifest_id(&node.id, &chunks);
                 add_manifests(node, [ManifestRef { object_id, extents }]);
             }
         }
-        self.keep_work_of_others(&mut nodes, &tip).await.map(drop)
+        self.keep_work_of_others(&mut nodes, &coordinates, &tip).await.map(drop)
     }
 
-    /// Commits the result of `run`, unless the main branch holds it already, and returns the id of its
+    /// Commits the result of `run`, unless the main branch has had it already, and returns the id of its
     /// snapshot. Any number of callers may do so, at once or one after another.
     pub async fn commit_run(self, run: RunSnapshot<'_>) -> Result<String> {
         for _ in 0..MAX_ATTEMPTS {
             match Box::pin(self.try_commit_run(run)).await {
-                Ok(Some(id)) => return Ok(id.to_string()),
+                Ok(Some(id)) => {
+                    self.files.record_snapshot(run.claim, id.0).await?;
+                    return Ok(id.to_string());
+                }
                 Ok(None) => {}
                 // What seems damaged may have been replaced by a later job.
                 Err(error) => {
@@ -108,13 +112,15 @@ impl Repository<'_> {
     async fn try_commit_run(self, run: RunSnapshot<'_>) -> Result<Option<SnapshotId>> {
         let (tip, job) =
             (self.tip_to_commit_on(Some(run.claim)).await?, format!("{:016x}", run.job));
-        if let Some(id) = tip.snapshot_of(&job) {
-            return self.files.sync_head().await.map(|()| Some(id.clone()));
+        if let Some(id) = Box::pin(self.earlier_snapshot(&job, run.claim, &tip)).await? {
+            return self.files.sync_head().await.map(|()| Some(id));
         }
-        let (mut tree, digest) = self.write_result(run, &tip).await?;
+        let objects = self.files.outline(run.claim, metadata_format()).await?;
+        let (nodes, coordinates) = self.outline(&objects, &tip, run.claim.id)?;
+        let (mut tree, digest) = self.write_result(run, nodes, coordinates.clone(), &tip).await?;
         let mut kept = Kept::default();
         if !run.overwrites {
-            kept = self.keep_work_of_others(&mut tree.nodes, &tip).await?;
+            kept = self.keep_work_of_others(&mut tree.nodes, &coordinates, &tip).await?;
         }
         if tree.nodes == tip.tree.nodes {
             // An earlier job's swap may still be on its way (journal 2858).
@@ -128,12 +134,36 @@ impl Repository<'_> {
         self.commit_on(&tip, &tree, (&origin, &message), Some(run.claim)).await
     }
 
+    /// The snapshot of the `job` that has `claim`, if it has made one, even if that has since expired or been
+    /// taken back (journal 3016). If only its expiry tells of it, the tip stands for it.
+    async fn earlier_snapshot(
+        self,
+        job: &str,
+        claim: Claim,
+        tip: &Tip,
+    ) -> Result<Option<SnapshotId>> {
+        if let Some(id) = tip.snapshot_of(job) {
+            return Ok(Some(id.clone()));
+        }
+        if let Some(id) = self.files.recorded_snapshot(claim).await? {
+            return Ok(Some(SnapshotId::new(id)));
+        }
+        let has_run =
+            tip.history.iter().any(|own| matches!(Origin::of(&own.metadata), Some(Origin::Run(_))));
+        let expired = if has_run { None } else { self.last_run(tip).await? };
+        Ok(expired.filter(|last| last.run.job == job).map(|_| tip.id().clone()))
+    }
+
     /// Writes those manifests of the result of `run` that `tip` lacks. Returns the result, and its
     /// [`chunks_digest`]. Only a few sub-shuffles' chunks are in memory at once.
-    async fn write_result(self, run: RunSnapshot<'_>, tip: &Tip) -> Result<(Tree, u64)> {
+    async fn write_result(
+        self,
+        run: RunSnapshot<'_>,
+        nodes: Nodes,
+        coordinates: ChunksByArray,
+        tip: &Tip,
+    ) -> Result<(Tree, u64)> {
         let claim = run.claim;
-        let objects = self.files.outline(claim, metadata_format()).await?;
-        let (nodes, coordinates) = self.outline(&objects, tip, claim.id)?;
         let of_sub_shuffle = |index| {
             let nodes = &nodes;
             async move {
@@ -238,10 +268,15 @@ impl Repository<'_> {
         stream::iter(writes).buffered(self.concurrency()).try_collect().await
     }
 
-    /// Adds to `nodes` what others have committed since the last run.
-    async fn keep_work_of_others(self, nodes: &mut Nodes, tip: &Tip) -> Result<Kept> {
+    /// Adds to `nodes`, which have these `coordinates`, what others have committed since the last run.
+    async fn keep_work_of_others(
+        self,
+        nodes: &mut Nodes,
+        coordinates: &ChunksByArray,
+        tip: &Tip,
+    ) -> Result<Kept> {
         let last = self.last_run(tip).await?.unwrap_or_default();
-        let (base, kept) = (&last.tree.nodes, last.run.kept);
+        let (mut base, kept) = (last.tree.nodes, last.run.kept);
         let mut theirs = tip.tree.nodes.clone();
         for (path, node) in &mut theirs {
             if let Some(written) = base.get(path).filter(|_| !kept.nodes.contains(path))
@@ -250,7 +285,17 @@ impl Repository<'_> {
                 node.node_data = written.node_data.clone();
             }
         }
-        merge(nodes, (base, &kept), &theirs).map_err(|why| self.conflict(tip, &why))
+        for (path, chunks) in coordinates.iter().filter(|(path, _)| !kept.nodes.contains(*path)) {
+            if let (Some(written), Some(standing), Some(new)) =
+                (base.get_mut(path), theirs.get_mut(path), nodes.get(path))
+                && have_same_values(written, standing)
+                && Box::pin(self.is_rechunked_coordinate(written, new, chunks)).await?
+            {
+                take_chunks(written, new);
+                take_chunks(standing, new);
+            }
+        }
+        merge(nodes, (&base, &kept), &theirs).map_err(|why| self.conflict(tip, &why))
     }
 
     /// Whether the coordinate that was `written` has `now` the same values in another manifest. xarray

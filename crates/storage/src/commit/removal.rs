@@ -22,6 +22,7 @@ use std::{
 
 use bytes::Bytes;
 use object_store::{Error as StoreError, ObjectMeta, PutMode, UpdateVersion, path::Path};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     Destination,
@@ -43,7 +44,7 @@ use crate::{
 /// How often a key is looked at, if other processes keep writing there.
 const MAX_ROUNDS: usize = 16;
 /// The longest pause of a deleter whose markers another has aborted.
-const MAX_BACKOFF: Duration = Duration::from_secs(2);
+const MAX_BACKOFF_MS: u64 = 2000;
 /// How often a store must ignore the condition of a delete before that is believed.
 const PROBES: usize = 4;
 
@@ -188,8 +189,12 @@ impl Destination {
                 );
             }
             // Two deleters that keep in step would abort each other's markers in every round.
-            if has_rival && outcomes.iter().any(|(_, outcome)| *outcome == Outcome::Refused) {
-                tokio::time::sleep(MAX_BACKOFF.mul_f64(rand::random())).await;
+            let mut refused =
+                outcomes.iter().filter(|(_, outcome)| has_rival && *outcome == Outcome::Refused);
+            if let Some((upload, _)) = refused.find_map(|((_, removal), _)| removal.marker.as_ref())
+            {
+                let jitter_ms = xxh3_64(upload.id.as_bytes()) % MAX_BACKOFF_MS;
+                tokio::time::sleep(Duration::from_millis(jitter_ms)).await;
             }
             left = outcomes
                 .iter()
@@ -223,7 +228,7 @@ impl Destination {
             *outcome == Outcome::InDoubt || *outcome == Outcome::Refused && doubts_refusals
         });
         let doubtful = doubtful.map(|(marker, _)| marker.clone()).collect();
-        let guarded = self.guard_stalled(&record, doubtful).await?;
+        let guarded = self.guard_stalled(Some(&record), doubtful).await?;
         self.client.forget_uploads(Some(record)).await.map(|()| guarded)
     }
 

@@ -142,6 +142,10 @@ fn set_aside_key(id: u64, generation: u32) -> Path {
     layout::generations(id).join(format!("{generation}.edit"))
 }
 
+fn snapshot_key(claim: Claim) -> Path {
+    layout::generations(claim.id).join(format!("{}.published", claim.generation))
+}
+
 /// Whether `key` is the name of a file of a repository.
 pub(super) fn is_repository_key(key: &str) -> bool {
     REUSED_KEYS.contains(&key) || has_unique_name(&key.into())
@@ -255,6 +259,17 @@ impl RepositoryFiles<'_> {
         };
         let Some((id, generation)) = job else { return Ok(()) };
         self.0.client.write(&set_aside_key(id, generation), Bytes::new()).await
+    }
+
+    /// Records that the main branch has got the result of the job of `claim`, as this `snapshot`.
+    pub async fn record_snapshot(self, claim: Claim, snapshot: [u8; 12]) -> Result<()> {
+        self.0.client.write(&snapshot_key(claim), Bytes::copy_from_slice(&snapshot)).await
+    }
+
+    /// The snapshot that was [recorded](Self::record_snapshot) for the job of `claim`.
+    pub async fn recorded_snapshot(self, claim: Claim) -> Result<Option<[u8; 12]>> {
+        let record = self.0.client.read(&snapshot_key(claim), size_of::<ChunkId>() as u64).await?;
+        Ok(record.and_then(|bytes| bytes.first_chunk().copied()))
     }
 
     /// Whether the last job has been [set aside](Self::set_aside).

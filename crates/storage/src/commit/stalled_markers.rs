@@ -10,14 +10,17 @@
 //!
 //! Of two deleters, at least one sees the other's record (journal 3005).
 
-use std::collections::BTreeSet;
+use std::{
+    collections::BTreeSet,
+    sync::atomic::{AtomicUsize, Ordering::SeqCst},
+};
 
 use object_store::{ObjectMeta, PutMode, path::Path};
 use serde::{Deserialize, Serialize};
 
 use super::{
     Destination,
-    client::{CONCURRENT_COMMIT_REQUESTS, DELETE_BATCH, each, place::RecordedUpload},
+    client::{CONCURRENT_COMMIT_REQUESTS, DELETE_BATCH, each, found, place::RecordedUpload},
     pending::{SETTLE_POLL_INTERVAL, SETTLE_POLLS},
     records::{envelope, layout},
 };
@@ -76,22 +79,48 @@ impl Destination {
     ) -> Result<Option<BTreeSet<Path>>> {
         let mut all_guarded = None;
         for record in self.records_of_others(claim, own).await? {
-            let bytes = self.client.read(&record, MAX_RECORD_BYTES).await?.unwrap_or_default();
-            let markers: Vec<SentMarker> = envelope::decode(&bytes).unwrap_or_default();
-            // An aborted marker looks like a stalled one, so none is aborted while the first are awaited.
-            let guarded = &self.guard_stalled(&record, markers.clone()).await?;
-            let begun_since = each(&markers, CONCURRENT_COMMIT_REQUESTS, |marker| async move {
-                let key = self.final_key(&marker.key)?;
-                let is_settled =
-                    guarded.contains(&key) || self.client.abort_one(&key, &marker.upload).await?;
-                Ok((!is_settled).then(|| marker.clone()))
-            });
-            let begun_since = begun_since.await?.into_iter().flatten().collect();
-            let more = self.guard_stalled(&record, begun_since).await?;
-            all_guarded.get_or_insert_with(BTreeSet::new).extend(guarded.union(&more).cloned());
-            self.client.forget_uploads(Some(record)).await?;
+            let guarded = Box::pin(self.settle_record(record)).await?;
+            all_guarded.get_or_insert_with(BTreeSet::new).extend(guarded);
         }
         Ok(all_guarded)
+    }
+
+    /// Settles the markers of another deleter's `record`, unless that deleter soon does.
+    async fn settle_record(&self, record: Path) -> Result<BTreeSet<Path>> {
+        for _ in 1..SETTLE_POLLS {
+            tokio::time::sleep(SETTLE_POLL_INTERVAL).await;
+            if self.client.len(&record).await?.is_none() {
+                return Ok(BTreeSet::new());
+            }
+        }
+        let bytes = self.client.read(&record, MAX_RECORD_BYTES).await?.unwrap_or_default();
+        let markers: Vec<SentMarker> = envelope::decode(&bytes).unwrap_or_default();
+        let guarded = &self.guard_stalled(Some(&record), markers.clone()).await?;
+        let is_ours_to_settle = self.client.is_recent(&record).await?;
+        // An aborted marker looks like a stalled one, so its record goes first.
+        self.client.forget_uploads(Some(record)).await?;
+        if !is_ours_to_settle {
+            return Ok(guarded.clone());
+        }
+        let ended = each(&markers, CONCURRENT_COMMIT_REQUESTS, |marker| async move {
+            let key = self.final_key(&marker.key)?;
+            let has_ended =
+                !guarded.contains(&key) && self.is_too_late_to_abort(&key, marker).await?;
+            Ok(has_ended.then(|| marker.clone()))
+        });
+        let begun_since = ended.await?.into_iter().flatten().collect();
+        Ok(&self.guard_stalled(None, begun_since).await? | guarded)
+    }
+
+    /// Aborts `marker`, and returns whether its upload had ended by the first attempt.
+    async fn is_too_late_to_abort(&self, key: &Path, marker: &SentMarker) -> Result<bool> {
+        let (bucket, attempts) = (&self.client.bucket, AtomicUsize::new(0));
+        let abort = || async {
+            attempts.fetch_add(1, SeqCst);
+            found(bucket.writes.abort(&bucket.key(key), &marker.upload).await)
+        };
+        let aborted = self.client.retry("abort an upload to", key, 0, abort).await?;
+        Ok(aborted.is_none() && attempts.into_inner() == 1)
     }
 
     /// The records of markers under `claim`, but for `own`.
@@ -106,18 +135,17 @@ impl Destination {
         self.client.first_keys(&records_of(claim), DELETE_BATCH, |key| Some(key) != own).await
     }
 
-    /// Guards and returns the keys of those `markers` of a `record` that keep stalling for a few seconds.
+    /// Guards and returns the keys of those `markers` that keep stalling for a few seconds, unless they have a
+    /// `record` that goes meanwhile.
     pub(super) async fn guard_stalled(
         &self,
-        record: &Path,
+        record: Option<&Path>,
         markers: Vec<SentMarker>,
     ) -> Result<BTreeSet<Path>> {
         let guards = each(&markers, CONCURRENT_COMMIT_REQUESTS, |marker| async move {
             let key = self.final_key(&marker.key)?;
             for _ in 1..SETTLE_POLLS {
-                if self.awaiting(&key, marker).await?.is_none()
-                    || self.client.len(record).await?.is_none()
-                {
+                if self.awaiting(&key, marker).await?.is_none() {
                     return Ok(None);
                 }
                 tokio::time::sleep(SETTLE_POLL_INTERVAL).await;
@@ -132,7 +160,12 @@ impl Destination {
         let (keys, uploads): (BTreeSet<_>, Vec<_>) = guards.await?.into_iter().flatten().unzip();
         // Whoever has removed the record has settled its markers, and may have aborted them since. The
         // uploads of an old record may have been aborted by a lifecycle rule.
-        if uploads.is_empty() || !self.client.is_recent(record).await? {
+        if uploads.is_empty() {
+            return Ok(keys);
+        }
+        if let Some(record) = record
+            && !self.client.is_recent(record).await?
+        {
             return Ok(BTreeSet::new());
         }
         let guard = layout::guards().join(format!("{GUARD_PREFIX}{:016x}", rand::random::<u64>()));

@@ -26,32 +26,46 @@ impl UnknownGaps {
         old.planned == 0 || valid_share(old) > self.present_of_old + ROUNDING
     }
 
-    /// Whether the `new` sub-shuffles, by their labels and counts, have found all that the `old` ones had.
-    fn are_old(&self, old: &[(String, Counts)], new: &[(String, Counts)]) -> bool {
+    /// Whether the `new` sub-shuffles have found all that the `old` ones had.
+    fn are_old(&self, old: &[Reading], new: &[Reading]) -> bool {
         // Values that have come to an irregular gap could hide those that another has lost.
         let holds = |before: f64, now: f64| {
             now >= before - ROUNDING && (self.is_regular || now <= before + ROUNDING)
         };
-        let sum = |all: &[(String, Counts)], wanted: Option<&String>| -> Counts {
-            let own = all.iter().filter(|(label, _)| wanted.is_none_or(|wanted| label == wanted));
-            total(own)
-        };
+        let sum = |all: &[Reading], label: &str| total(all.iter().filter(|own| own.label == label));
         let mut alike: Vec<_> =
-            old.iter().map(|(label, _)| (sum(old, Some(label)), sum(new, Some(label)))).collect();
-        alike.retain(|(before, now)| before.planned == now.planned);
-        let [before, now] = [old, new].map(|all| valid_share(sum(all, None)));
+            old.iter().map(|own| (sum(old, &own.label), sum(new, &own.label))).collect();
+        alike.retain(|((before, _), (now, _))| before.planned == now.planned);
+        let [before, now] = [old, new].map(|all| valid_share(total(all.iter()).0));
+        // A gap that has moved leaves the counts as they were, but not the result (journal 3015).
+        let is_kept = |&((before, old_files), (now, new_files)): &(_, _)| {
+            holds(valid_share(before), valid_share(now))
+                && (self.is_regular || u64::eq(&old_files, &new_files))
+        };
         // What has grown can only be compared if a fixed share of the stored elements is valid.
-        alike.iter().all(|&(before, now)| holds(valid_share(before), valid_share(now)))
+        alike.iter().all(is_kept)
             && (alike.len() == old.len()
                 || holds(before / self.present_of_old, now / self.present_of_new)
                 || self.is_regular && holds(before, now))
     }
 }
 
-fn total<'a>(sub_shuffles: impl Iterator<Item = &'a (String, Counts)>) -> Counts {
-    let mut total = Counts::default();
-    sub_shuffles.for_each(|(_, counts)| total += *counts);
-    total
+/// A sub-shuffle that may have filled absent chunks.
+struct Reading {
+    label: String,
+    counts: Counts,
+    /// The sum of the checksums of the files that it has written.
+    files: u64,
+}
+
+/// The sums of the counts and of the [checksums](Reading::files) of `readings`.
+fn total<'a>(readings: impl Iterator<Item = &'a Reading>) -> (Counts, u64) {
+    let (mut counts, mut files) = (Counts::default(), 0_u64);
+    for reading in readings {
+        counts += reading.counts;
+        files = files.wrapping_add(reading.files);
+    }
+    (counts, files)
 }
 
 fn valid_share(counts: Counts) -> f64 {
@@ -59,12 +73,16 @@ fn valid_share(counts: Counts) -> f64 {
 }
 
 impl Destination {
-    /// The label and the counts of each sub-shuffle of `revision` that may have filled absent chunks.
-    async fn filling_sub_shuffles(&self, revision: Revision) -> Result<Vec<(String, Counts)>> {
+    /// The sub-shuffles of `revision` that may have filled absent chunks.
+    async fn filling_sub_shuffles(&self, revision: Revision) -> Result<Vec<Reading>> {
         let limits = self.contents_of_other(revision).await?.limits;
         let counts = |_, read: Result<Committed>| {
             let manifest = read?.manifest;
-            Ok(manifest.may_have_filled.then_some((manifest.label, manifest.counts)))
+            let checksums =
+                manifest.files.iter().chain(&manifest.references).map(|file| file.checksum);
+            let files = checksums.fold(0, u64::wrapping_add);
+            let reading = Reading { label: manifest.label, counts: manifest.counts, files };
+            Ok(manifest.may_have_filled.then_some(reading))
         };
         self.map_manifests(revision, &limits, counts).await
     }
@@ -74,7 +92,7 @@ impl Destination {
         let Some(id) = self.claim_id().await? else { return Ok(Counts::default()) };
         let history = self.history(id).await?;
         let all = self.filling_sub_shuffles(history.incoming.unwrap_or(history.current)).await?;
-        Ok(total(all.iter()))
+        Ok(total(all.iter()).0)
     }
 
     /// Refuses the complete `revision` unless its counts show that `base` had the `gaps` too.
@@ -94,5 +112,31 @@ impl Destination {
              is lost, update with the earlier selection first, or use --overwrite."
                 .into(),
         ))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether an update goes on, if a year had and has so many valid values of so many, and other results.
+    fn goes_on(is_regular: bool, years: [(u64, u64); 2]) -> bool {
+        let [old, new] = [0, 1].map(|at| {
+            let counts = Counts { valid: years[at].0, planned: years[at].1, ..Counts::default() };
+            [Reading { label: "2020".into(), counts, files: at as u64 }]
+        });
+        UnknownGaps { present_of_old: 0.75, present_of_new: 0.75, is_regular }.are_old(&old, &new)
+    }
+
+    #[test]
+    #[should_panic(expected = "the loss is missed")]
+    fn a_tile_that_is_lost_at_every_step_is_noticed_although_another_has_come() {
+        assert!(!goes_on(true, [(300, 400), (300, 400)]), "the loss is missed");
+    }
+
+    #[test]
+    #[should_panic(expected = "it is refused")]
+    fn a_year_may_grow_by_steps_with_fewer_valid_values() {
+        assert!(goes_on(true, [(300, 400), (550, 800)]), "it is refused");
     }
 }

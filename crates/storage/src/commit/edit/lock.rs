@@ -23,6 +23,8 @@ const ABANDONED_AFTER: Duration = Duration::from_secs(6);
 const STALLED_AFTER: Duration = Duration::from_secs(2);
 /// How long the store may fail or be silent, over all requests and their retries. That is more than one request is given.
 const MAX_SILENCE: Duration = Duration::from_secs(40);
+/// How long a reader waits for one edit. A planner has a minute in all.
+const MAX_READERS_WAIT: Duration = Duration::from_secs(20);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How many polls in a row may fail. A long wait makes many requests, and an edit that ends removes the lock's folder.
 const MAX_FAILED_POLLS: u32 = 3;
@@ -64,6 +66,33 @@ impl Destination {
         timeout(ABANDONED_AFTER, heartbeats.count()).await.ok();
         timeout(ABANDONED_AFTER, Box::pin(self.release_lock())).await.ok();
         outcome
+    }
+
+    /// For a reader whom [`Self::is_old`] has refused: waits for an edit that is running, and returns whether DEST
+    /// is whole by now. Fails if the edit stays unfinished (journal 3013).
+    pub async fn await_edit(&self) -> Result<bool> {
+        let (start, mut last_heartbeat, mut changed_at) = (Instant::now(), None, Instant::now());
+        loop {
+            let heartbeat = self.client.read(&lock_key(), MAX_LOCK_BYTES).await?;
+            let Some(id) = self.claim_id().await? else { return Ok(true) };
+            let history = self.history(id).await?;
+            let incoming = history.incoming.filter(|incoming| *incoming != history.current);
+            let Some(incoming) = incoming else { return Ok(true) };
+            let is_edit = self.client.len(&layout::edit(incoming)).await?.is_some();
+            if !is_edit && heartbeat.is_none() {
+                return Ok(false);
+            }
+            if heartbeat != last_heartbeat {
+                (last_heartbeat, changed_at) = (heartbeat, Instant::now());
+            }
+            if changed_at.elapsed() > ABANDONED_AFTER || start.elapsed() > MAX_READERS_WAIT {
+                let problem = "has an append or a region write that is unfinished: some chunks are old, and \
+                               some are new\n  If it was interrupted, make that call again, or open the store \
+                               with `gridshift.source` in Python. Either finishes it.";
+                return if is_edit { Err(self.occupied(problem.into())) } else { Ok(false) };
+            }
+            sleep(POLL_INTERVAL).await;
+        }
     }
 
     async fn acquire_lock(&self, holder: &str) -> Result<()> {
