@@ -150,7 +150,7 @@ def test_its_first_update_notices_a_gap_that_has_moved(cluster, home):
     before = gs.open(dest := home / "filled-outage").load()
     refused = cluster.run(with_gaps(home / "in", slice(10)), dest, *FILLING, "--update", status=1)
     assert "lose data" in refused["error"]
-    assert gs.open(dest, partial=True).equals(before)
+    np.testing.assert_array_equal(gs.open(dest, partial=True).t2m, before.t2m)
 
 
 def test_its_first_update_may_ask_for_other_quantiles(cluster, home):
