@@ -9,5 +9,6 @@
 | 520011 | A Dataset or a concatenation lost a coordinate in a later reduction. | As in [2376](2376-coordinate-of-a-third-operand.md), but the conflict lay within another variable or part. The same fix applies there. | `test_a_coordinate_outlasts_the_conflict_within_another_variable_or_part` |
 | 550082 | `rename` refused the name of a coordinate that a conflict had removed. | The same. | `test_the_name_of_a_coordinate_that_a_conflict_has_removed_is_free` |
 | 550002 | `min` of booleans with `skipna=False` was float32. | It always got a mask. It now has one only if its input has. | `test_an_extreme_of_booleans_that_skips_nothing_is_boolean_unless_one_is_missing` |
+| 570007 | `transpose` of a Dataset was refused for a coordinate that one variable lacks. | It was taken from that variable, and now is from the Dataset. | `test_a_dataset_is_transposed_with_a_coordinate_that_one_variable_lacks` |
 | 520006 | `concat` refused parts with another auxiliary coordinate. | xarray stops comparing at a coordinate that only one part has, so the order mattered. The common ones now come first. | `test_a_coordinate_that_only_the_first_part_has_hides_no_difference_in_another` |
 | 510086 | `concat` of two calendars with bounds ended in a `TypeError`. | Only labels without bounds were checked. | `test_parts_of_two_calendars_are_refused_also_if_they_have_bounds` |

@@ -176,3 +176,29 @@ def test_stations_keep_their_names(are_coordinates, u):
     (table.set_coords([*places]) if are_coordinates else table).to_netcdf("stations.nc")
     command("run", "in.nc", "out", "--regrid=stations.nc", "--regrid-method=bilinear")
     assert xr.open_zarr("out").name.values.tolist() == ["Oslo", "Lima"]
+
+
+@pytest.mark.parametrize("changed", ["lat", "lat_bnds"])
+def test_a_saved_regridding_is_refused_for_other_latitudes_or_bounds(changed, u):
+    data = u.assign_coords(lat=u.lat.assign_attrs(bounds="lat_bnds")).to_dataset()
+    data = data.assign(lat_bnds=data.lat + xr.Variable("bnds", [5, -5])).swap_dims(lat="y")
+    data.to_netcdf("in.nc")
+    data[changed].values = data[changed].values * 0.999
+    data.to_netcdf("other.nc")
+    command("plan", "in.nc", "--regrid=60", "--save=plan.json")
+    command("run", "in.nc", "out", "--plan=plan.json")
+    assert "changed" in command("run", "other.nc", "new", "--plan=plan.json", status=2)["error"]
+
+
+def test_a_variable_of_a_staggered_grid_is_regridded_from_its_own(u, folder):
+    data = xr.Dataset()
+    for name, shift in ("u", 0), ("v", 2):
+        for axis, centres in zip(["lat", "lon"], xr.broadcast(u.lat, u.lon), strict=True):
+            data[f"{name}_{axis}"] = ("y", "x"), centres.values + shift, u[axis].attrs
+        data[name] = ("y", "x"), u.values[0], {"coordinates": f"{name}_lon {name}_lat"}
+    data.to_netcdf("in.nc")
+    weights = f"--regrid-weights={folder}/weights.nc"
+    command("run", "in.nc", "out", "--var=u", weights)
+    np.testing.assert_allclose(xr.open_zarr("out").u, gridshift.source(u[0]).regrid(30).compute())
+    assert "another grid" in command("run", "in.nc", "v", "--var=v", weights, status=2)["error"]
+    command("run", "in.nc", "both", weights, status=2)

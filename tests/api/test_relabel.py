@@ -140,3 +140,12 @@ def test_a_variable_with_the_name_of_a_former_coordinate_is_no_coordinate(tmp_pa
     )
     swapped = gridshift.source(tmp_path / "in.nc").rename(t="height", height="z")
     assert "height" in swapped.to_zarr(tmp_path / "out").data_vars
+
+
+def test_a_dataset_is_transposed_with_a_coordinate_that_one_variable_lacks():
+    x = xr.DataArray(
+        np.ones((2, 3)), {"area": (("y", "x"), np.arange(6).reshape(2, 3))}, ["y", "x"]
+    )
+    lazy = gridshift.source(x)
+    found = gridshift.Dataset({"u": lazy.drop_vars("area").T, "w": lazy}).transpose().compute()
+    xr.testing.assert_equal(found, xr.Dataset({"u": x.drop_vars("area").T, "w": x}).transpose())

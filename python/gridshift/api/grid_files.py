@@ -28,7 +28,20 @@ def weighted(variable: Variable, scan: Node, request: Mapping[str, Any], has_oth
         node = array.regions(*operands).mean()._operand("").node
         return _without_attributes(node) if has_others else node
     target, method = _target(request["regrid"]), request["regrid_method"]
+    array = array if has_others else _on_its_own_grid(array)
     return array.regrid(target, method, weights=request["regrid_weights"])._operand("").node
+
+
+def _on_its_own_grid(array: DataArray) -> DataArray:
+    """`array` without the grids of other variables, which its `coordinates` list after its own."""
+    (part,) = array._describe().parts.values()
+    names = part[array.name].encoding.get("coordinates", "").split()
+    fields = [name for name in names if name in array.coords and array.coords[name].ndim > 1]
+    grid = Grid.find(array.coords.to_dataset().drop_vars(array.coords.keys() - fields[:2]))
+    of_others = (
+        [name for name in fields[2:] if array.coords[name].dims == grid.lat.dims] if grid else []
+    )
+    return array.drop_vars(of_others)
 
 
 def _check_have_labels(operands: Iterable[Any], array: DataArray) -> None:

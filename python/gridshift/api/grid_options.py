@@ -143,9 +143,8 @@ def _regridded(variable: Variable, schema: _Schema, request: Mapping[str, Any]) 
     if own is None or target is None:
         return None
     method = request["regrid_method"] or "conservative"
-    matrices = regridding(method, Grid.of(own, "the array"), target, None)
-    for dim in sorted(dim for matrix in matrices for dim in matrix.old):
-        variable = variable.select(dim, {"digest": schema.digests[dim]})
+    matrices = regridding(method, grid := Grid.of(own, "the array"), target, None)
+    variable = variable.pinned(schema.digests, grid.sizes, [grid.lat_name, grid.lon_name])
     variable = sparse.regridded(variable, own, matrices)
     bounds = target.stored_bounds()
     for name, labels in target.coordinates().items():

@@ -128,7 +128,8 @@ class Relabelling(Selections):
             for key, labels in array.coords.variables.items() if with_coordinates else ():
                 if labels.dims != tuple(dim for dim in ordered.dims if dim in labels.dims):
                     dims = [*dict.fromkeys([*map(str, labels.dims), *ordered.dims])]
-                    ordered = ordered.with_coordinates([str(key)], variable.transposed(dims, True))
+                    donor = self._operand(name).transposed(dims, True)  # It may be another's.
+                    ordered = ordered.with_coordinates([str(key)], donor)
             return ordered
 
         return self._changed(transposed)

@@ -197,13 +197,7 @@ class Request(Schema):
         pinned._variables = {}
         for path, variable in self._variables.items():
             digests = described.label_digests[path]
-            for dim in sorted(dims.intersection(variable.dims)):
-                variable = variable.select(dim, {"digest": digests[dim]})
-            listed = sorted(f"/{name}" for name in coordinates)
-            if listed := [name for name in listed if variable.name + name in digests]:
-                of_all = "".join(f"/{digests[variable.name + name]}" for name in listed)
-                variable = variable.select("".join(listed), {"digest": of_all})
-            pinned._variables[path] = variable
+            pinned._variables[path] = variable.pinned(digests, dims, coordinates)
         pinned._described = described._replace(variables=pinned._variables)
         return pinned
 

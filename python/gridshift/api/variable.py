@@ -96,6 +96,18 @@ class Variable:
         dims = tuple(kept for kept in self.dims if kept != dim) if squeeze else self.dims
         return replace(self, node=node, dims=dims)
 
+    def pinned(
+        self, digests: Mapping[str, str], dims: Collection[Any], coordinates: Collection[Any]
+    ) -> Variable:
+        """The same values, if `dims` and `coordinates` still have the planner's `digests`."""
+        for dim in sorted({*dims} & {*self.dims}):
+            self = self.select(dim, {"digest": digests[dim]})
+        listed = sorted(f"/{name}" for name in coordinates)
+        if listed := [name for name in listed if self.name + name in digests]:
+            of_all = "".join(f"/{digests[self.name + name]}" for name in listed)
+            self = self.select("".join(listed), {"digest": of_all})
+        return self
+
     def relabel(self, change: Any, other: Variable | None = None) -> Variable:
         """The same values, with a `change` of their schema that leaves `dims` as they are."""
         variables = in_one_source([self, other]) if other else [self]
