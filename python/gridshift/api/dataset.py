@@ -228,10 +228,6 @@ class Lazy(
         result._is_named = len(names) == 1 and None not in names
         return result
 
-    def _operand(self, name: str) -> Variable:
-        """What takes part in the variable `name` of a function's result."""
-        return next(iter(self._variables.values()))
-
 
 class DataArray(Lazy, ArrayShorthands, ArrayValues):
     """One lazy variable."""

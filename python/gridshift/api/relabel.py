@@ -104,6 +104,10 @@ class Relabelling(Selections):
         pinned = self._meeting(*given.values())._pinned(dims, bounds if are_labelled else None)
         return pinned._with_coordinates(assigned, bounds)._noting(recomputed)
 
+    def _operand(self, name: str) -> Variable:
+        """What takes part in the variable `name` of a function's result."""
+        return next(iter(self._variables.values()))
+
     def _renamed(self, names: Mapping[str, str]) -> Self:
         """The same variables with other `names` of their dimensions and coordinates."""
         return self._each(lambda variable: variable.renamed(names)) if names else self

@@ -15,6 +15,7 @@ use std::{
     io::{self, ErrorKind},
     os::unix::fs::{MetadataExt, PermissionsExt},
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -25,6 +26,7 @@ use rustix::{
     fs::{Access, access},
     io::Errno,
 };
+use tokio::time::sleep;
 
 use super::renames::{Renamer, location_of};
 use crate::{
@@ -36,6 +38,8 @@ use crate::{
 const MAX_UNDELETED: usize = 16;
 /// How often the removal of a folder is tried, if files keep appearing in it.
 const REMOVAL_ATTEMPTS: usize = 8;
+const LOCK_ATTEMPTS: usize = 80;
+const LOCK_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// A replacement of one DEST that has begun.
 pub struct Overwrite {
@@ -62,7 +66,10 @@ impl Overwrite {
             bail!(UsageError(format!("cannot overwrite {dest}: there is no place beside it")));
         };
         let staging = parent.join(&format!(".{name}.gridshift-new"));
-        let held = dest.as_path().map(lock).transpose()?;
+        let held = match dest.as_path() {
+            Some(dest) => Some(lock(dest).await?),
+            None => None,
+        };
         let mut this = Self { _lock: held, staging, dest, warnings: Vec::new() };
         if let Some(dest) = this.dest.as_path() {
             let previous = beside(dest, "previous");
@@ -206,8 +213,34 @@ fn beside(dest: &Path, purpose: &str) -> PathBuf {
     dest.with_file_name(name)
 }
 
-/// Takes a lock that the kernel releases however this process ends.
-fn lock(dest: &Path) -> Result<File> {
+/// Takes a lock that the kernel releases however this process ends. Its holder may be the command of
+/// a Python that was just killed, which needs some seconds to cancel its job (journal 3071).
+async fn lock(dest: &Path) -> Result<File> {
+    for _ in 0..LOCK_ATTEMPTS {
+        if let Some(file) = try_lock(dest)? {
+            return Ok(file);
+        }
+        sleep(LOCK_RETRY_DELAY).await;
+    }
+    let problem = "is being overwritten by another command".into();
+    bail!(Error::Occupied { dest: location_of(dest)?, problem })
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overwrite_waits_for_one_that_is_ending() -> Result<()> {
+    let folder = tempfile::tempdir()?;
+    let dest = folder.path().join("out.zarr");
+    let earlier = lock(&dest).await?;
+    assert!(lock(&dest).await.is_err());
+    let end = async {
+        sleep(2 * super::SIGNAL_SKEW).await;
+        drop(earlier);
+    };
+    tokio::join!(lock(&dest), end).0.map(drop)
+}
+
+/// The lock, unless another command has it.
+fn try_lock(dest: &Path) -> Result<Option<File>> {
     let path = beside(dest, "lock");
     let cannot = |error| UsageError(format!("cannot write beside {}: {error}", dest.display()));
     path.parent().map_or(Ok(()), create_folders).map_err(cannot)?;
@@ -225,8 +258,7 @@ fn lock(dest: &Path) -> Result<File> {
         Ok(()) => fs::metadata(&path).ok().map(|named| named.ino()) != Some(file.metadata()?.ino()),
     };
     if is_taken {
-        let problem = "is being overwritten by another command".into();
-        bail!(Error::Occupied { dest: location_of(dest)?, problem });
+        return Ok(None);
     }
     let machine = rustix::system::uname();
     if gridshift_storage::has_local_locks(&path)
@@ -238,7 +270,7 @@ fn lock(dest: &Path) -> Result<File> {
         );
         bail!(Error::Occupied { dest: location_of(dest)?, problem });
     }
-    Ok(file)
+    Ok(Some(file))
 }
 
 /// Adds this `machine` to the lock's `file` at `path`. Returns the machine that has done so first, if it is another.
