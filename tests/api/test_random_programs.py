@@ -1,6 +1,7 @@
 """Random programs of xarray's methods give xarray's answer, or a refusal that the manual lists.
 
 `make fuzz-xarray PROGRAM_SEEDS=1000:1400` runs other seeds, with more programs for each.
+`tests/support/fuzz/small_limits.py` makes their small arrays take the paths of large arrays.
 """
 
 import os
@@ -9,6 +10,7 @@ import random
 import pytest
 
 from support import ROOT, Cluster
+from support.fuzz import small_limits
 from support.fuzz.archives import draw_archives
 from support.fuzz.check import fuzz
 from support.fuzz.programs import draw_program
@@ -50,3 +52,8 @@ def test_cells_with_bounds_are_regridded_in_some_programs():
         return any("regridded" in value.code for value in draw_program(r, archives, dyadic, 3))
 
     assert any(map(has_regridding, range(1000)))
+
+
+def test_the_planner_still_has_each_limit_that_can_be_lowered():
+    for file in small_limits.LIMITS:
+        assert small_limits.lowered(file) != (small_limits.SOURCES / file).read_text()
