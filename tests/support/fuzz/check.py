@@ -276,8 +276,9 @@ def has_wrapped_around(program):
         cast = used_by(value.code, program) if ".astype('i" in value.code else []
         if any(np.isinf(it.astype(float)).any() for own in cast for it in arrays(own.x).values()):
             return True
+        code = re.sub(r"^dot\((\w+), (\w+)\)", r"\1 * \2", value.code)  # The model of it is wide.
         with contextlib.suppress(TypeError, ValueError), np.errstate(all="ignore"):
-            if not eval(value.code, scope).equals(eval(value.code, wide)):
+            if not eval(code, scope).equals(eval(code, wide)):
                 return True
     return False
 
