@@ -7,8 +7,10 @@ see `crates/storage/src/remote/aws_profile.rs`.
 from __future__ import annotations
 
 import configparser
+import contextlib
 import os
 from collections.abc import Mapping
+from pathlib import Path
 
 from gridshift.errors import RequestRefused
 
@@ -43,7 +45,8 @@ def _read(variable: str, name: str) -> configparser.RawConfigParser:
         configparser.RawConfigParser(strict=False),
     )
     try:
-        file.read(os.path.expanduser(path), "utf-8-sig")
+        with contextlib.suppress(OSError):  # A comment may be in any encoding.
+            file.read_string(Path(os.path.expanduser(path)).read_text("utf-8-sig", "replace"))
     except configparser.Error:  # Its message may quote a secret.
         raise RequestRefused(f"{path} is malformed") from None
     return file

@@ -56,6 +56,12 @@ def test_a_users_files_may_begin_with_a_byte_order_mark(aws, s3, tmp_path, monke
     assert python_api.open(dest)["t2m_count"].max() > 8000
 
 
+def test_an_aws_file_may_have_a_comment_in_latin_1(aws, s3):
+    dest = f"{s3.bucket()}/out"
+    (aws / "credentials").write_text(f"# Åsa\n[default]\n{KEYS.format(**s3.env)}", "latin-1")
+    assert python_api.source(SOURCE)["t2m"].count("time").to_zarr(dest)["t2m"].max() > 8000
+
+
 def test_keys_in_the_environment_leave_the_profile_its_region_and_endpoint(aws, s3, monkeypatch):
     (aws / "credentials").write_text("[default]\naws_access_key_id = a\naws_session_token = b\n")
     dest = f"{s3.bucket()}/out"

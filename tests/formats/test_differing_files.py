@@ -36,10 +36,12 @@ def described() -> xr.Dataset:
     }
     data["lat"].attrs["bounds"], data["time"].attrs["bounds"] = "lat_bnds", "time_bnds"
     data["time"].encoding["units"] = "hours since 2019-01-01"
+    for name, units in {"lat": "degrees_north", "lon": "degrees_east"}.items():
+        data[name].attrs["units"] = units
     days = data["time"].values
     return data.assign_coords(
-        height=((), 2.0, {"positive": "up"}),
-        track=("time", [50.5, 51.5, 52.5, 53.5]),
+        height=((), 2.0, {"positive": "up", "units": "m"}),
+        track=("time", [50.5, 51.5, 52.5, 53.5], {"units": "km"}),
         valid_time=("time", days + STEPS[0]),
         land=(("lat", "lon"), np.eye(4, 3)),
         crs=((), 0, PROJECTION),
@@ -87,6 +89,35 @@ CHANGES = (
         ]
     }
 )
+
+
+def with_encoding(name: str, **encoding):
+    def change(part):
+        part[name].encoding |= encoding
+        return part
+
+    return change
+
+
+def other_changes():
+    """A change of each attribute and each label that `CHANGES` leaves alone, and of the storage."""
+    for name, variable in described().variables.items():
+        for key, value in variable.attrs.items():
+            if key not in ("bounds", "grid_mapping", "cell_methods", "perspective_point_height"):
+                other = "radians" if isinstance(value, str) else value + 1
+                yield f"other {name} {key}", with_attribute(name, key, other)
+    yield "no units", with_attribute("t2m", "units", None)
+    for name, added in {"lat": -1, "lon": 1, "number": 5}.items():
+        yield f"other {name}", with_last_value(name, added)
+    yield "transposed", lambda part: part.transpose("lon", ...)
+    yield "flipped", lambda part: part.isel(lon=slice(None, None, -1))
+    yield "other epoch", with_encoding("time", units="minutes since 1999-03-01")
+    yield "other calendar", with_encoding("time", calendar="noleap")
+    yield "other mask", with_encoding("t2m", _FillValue=-9.0)
+    yield "other type", with_encoding("t2m", dtype="f8")
+
+
+CHANGES |= dict(other_changes())
 CUTS = {
     "time": [[[0, 1], [2, 3]], [[0], [1], [2, 3]]],
     "number": [[0, 1], [[0], [1]]],

@@ -117,7 +117,12 @@ def months(start: str, stamp: float, has_bounds=True) -> xr.Dataset:
 
 DAYS, QUARTER_DAYS = dates("2001", 4), dates("2001", 4, "6h")
 LATER = DAYS + 96 * HOUR
+HALVES = dates("2001", 25, "MS").union(dates("2001", 25, "MS") + 15 * 24 * HOUR)
+HALF_YEARS = dates("2001", 8, "6MS")
+NEW_YEAR = (2004, slice(-5, None)), (2005, slice(5))
 OVERLAPPING = {
+    "the start and the middle of each month": each_step(series(HALVES[:8])),
+    "the start and the middle of each year": each_step(series(HALF_YEARS)),
     "one month by its bounds": [months("2005-10", 0), months("2005-12", 1)],
     "one month without bounds": [months("2005-10", 0, False), months("2005-12", 0.5, False)],
     "a month's first and last day": [
@@ -144,6 +149,23 @@ SOUND = {
     "summers of weeks": [
         series(pd.date_range(f"{year}-06", f"{year}-08-31", freq="W")) for year in range(2001, 2008)
     ],
+    "composites of 16 days": each_step(
+        *(series(dates(f"{year}-01-01", 23, "16D")[steps]) for year, steps in NEW_YEAR)
+    ),
+    "composites from 9 January": each_step(
+        *(series(dates(f"{year}-01-09", 23, "16D")[steps]) for year, steps in NEW_YEAR)
+    ),
+    "summers named by month": each_step(
+        *(series(dates(f"2001-{month}", 3, "12MS")) for month in (6, 7, 8))
+    ),
+    "fortnights": each_step(series(dates("2001-01-04", 9, "14D"))),
+    "thirty days": each_step(series(dates("2001-04-02", 6, "30D"))),
+    "half months with bounds": each_step(series(HALVES[:-1], (HALVES[:-1], HALVES[1:]))),
+    "half months in yearly files": [series(HALVES[:24]), series(HALVES[24:48])],
+    "januaries and julys with bounds": each_step(
+        series(HALF_YEARS, (HALF_YEARS, HALF_YEARS + 31 * 24 * HOUR))
+    ),
+    "days of januaries and julys": [series(dates(start, 31)) for start in HALF_YEARS],
     "composites": [series(dates(year, 46, "8D")) for year in ("2001", "2002")],
 }
 

@@ -220,3 +220,16 @@ def test_of_a_large_input_evenly_spread_chunks_are_compared(store, add):
     assert add(means("2019", 1, time=17))
     assert not add(means("2020", 2, time=17))
     assert add(means("2020", 1, time=731, y=10))
+
+
+@pytest.mark.xfail(reason="a large baseline is known only by its tiles", raises=AssertionError)
+def test_an_equal_baseline_of_a_large_input_in_other_tiles_adds_a_year(store, add):
+    def anomalies(day, **chunks):
+        values = np.broadcast_to(1.0, (732, 300, 400))
+        data = xr.Dataset({"t2m": (("time", "y", "x"), values)}, {"time": YEARS.time[:732]})
+        t2m = store("in.zarr", data, **chunks)
+        normal = t2m.sel(time="2019").groupby("time.month").mean()
+        return t2m.sel(time=[day]).groupby("time.month") - normal
+
+    add(anomalies("2020-01-01", time=17))
+    assert add(anomalies("2021-01-01", time=732, y=10))

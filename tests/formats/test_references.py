@@ -192,6 +192,34 @@ def test_a_coordinate_along_no_dimension_of_the_variable_keeps_its_values(tmp_pa
     assert list(open_zarr(tmp_path / "out")["depth_bounds"]) == [2, 8]
 
 
+def test_a_glob_of_references_is_refused_as_what_it_is(tmp_path):
+    for name in ("a", "b"):
+        kerchunk_of_classic(tmp_path / f"{name}.nc")
+    with pytest.raises(python_api.RequestRefused, match="only as a single file"):
+        python_api.source(tmp_path / "*.json")
+
+
+def test_the_url_of_a_virtual_chunk_is_decoded_only_once(tmp_path):
+    session = new_repository(tmp_path / "repo").writable_session("main")
+    layout = {"shape": (2,), "dtype": "u1", "compressors": None, "dimension_names": ["x"]}
+    zarr.create_array(session.store, name="a", **layout)
+    (tmp_path / "b c").write_bytes(b"\1\2")
+    with WebServer(files_in(tmp_path)) as web:
+
+        def read(name: str) -> list[int]:
+            writing = icechunk.Repository.open(storage).writable_session("main")
+            where = {"offset": 0, "length": 2, "validate_container": False}
+            writing.store.set_virtual_ref("a/c/0", f"{web.origin}/{name}", **where)
+            writing.commit("Refer")
+            return python_api.source(tmp_path / "repo")["a"].compute().values.tolist()
+
+        session.commit("Create")
+        storage = icechunk.local_filesystem_storage(str(tmp_path / "repo"))
+        assert read("b%20c") == [1, 2]
+        with pytest.raises(python_api.RequestRefused, match="may hold none of %"):
+            read("b%2520c")
+
+
 def test_a_folder_of_netcdf_files_may_hold_a_folder_named_repo(tmp_path):
     write_file(weather(3), tmp_path / "a.nc")
     (tmp_path / "repo").mkdir()

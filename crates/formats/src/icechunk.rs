@@ -229,7 +229,7 @@ impl Snapshot {
         Ok(Reference::Object(Arc::new(target), Some(offset..offset.saturating_add(length))))
     }
 
-    /// The address of a virtual chunk's object, without percent-encoding.
+    /// The address of a virtual chunk's object, as a user would type it.
     fn address_of(&self, location: &manifest::VirtualChunkLocation) -> Result<String, String> {
         let url = match location.parse_vcc() {
             Some((name, path)) => {
@@ -239,6 +239,10 @@ impl Snapshot {
             }
             None => location.url().to_owned(),
         };
+        // The address of a web server is decoded when it is parsed.
+        if url.starts_with("http://") || url.starts_with("https://") {
+            return Ok(url);
+        }
         let decoded = percent_encoding::percent_decode_str(&url).decode_utf8();
         decoded.map(String::from).map_err(|error| error.to_string())
     }

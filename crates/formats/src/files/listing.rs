@@ -14,7 +14,7 @@ use super::{
     glob::Matches,
     zip,
 };
-use crate::{Result, kerchunk};
+use crate::{Result, SourceError, kerchunk};
 
 /// The names by which the root of a Zarr store, of an Icechunk repository or of Parquet references is known.
 const STORE_MARKERS: [&str; 4] = ["zarr.json", ".zgroup", ".zmetadata", "transactions"];
@@ -102,7 +102,15 @@ impl FileList {
             }
             let first = zip::data_files(&file.address(), &members)?[0].bytes(&file).await?;
             start = file.read(first.start..first.start + 4).await?;
-        } else if self.keys.len() == 1 && kerchunk::json::has_signature(&start) {
+        } else if kerchunk::json::has_signature(&start) {
+            if self.keys.len() > 1 {
+                let problem = format!(
+                    "{} is JSON, and Kerchunk's references are read only as a single file. Name one, or \
+                     combine them with Kerchunk",
+                    file.address()
+                );
+                return Err(SourceError::file_set(&file.address(), problem));
+            }
             return Ok(FileFormat::Json);
         }
         Ok(if start.starts_with(b"GRIB") { FileFormat::Grib } else { FileFormat::NetCdf })

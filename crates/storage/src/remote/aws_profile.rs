@@ -73,7 +73,8 @@ fn read(variable: &str, name: &str) -> Result<String, String> {
     let Some(path) = std::env::var_os(variable).map(PathBuf::from).or_else(usual) else {
         return Ok(String::new());
     };
-    match std::fs::read_to_string(&path) {
+    // A comment may be in any encoding.
+    match std::fs::read(&path).map(|bytes| String::from_utf8_lossy(&bytes).into_owned()) {
         // A service's home may be closed to it.
         Err(error) if error.kind() == ErrorKind::NotFound || !path.exists() => Ok(String::new()),
         text => text.map_err(|error| format!("cannot read {}: {error}", path.display())),
