@@ -245,7 +245,7 @@ def _open(location: str, retries: Any = _RETRIES, **client_options: Any) -> Any:
 def _configured() -> dict[str, Mapping[str, str]]:
     setting = os.environ.get(_VARIABLE, "").strip() or "{}"
     try:
-        stores = json.loads(setting if setting.startswith("{") else Path(setting).read_text())
+        stores = json.loads(setting if setting.startswith("{") else Path(setting).read_bytes())
     except (OSError, ValueError):
         raise RequestRefused(f"{_VARIABLE} is neither JSON nor a file of JSON") from None
     return {url if url.startswith("http") else bucket_of(url): it for url, it in stores.items()}

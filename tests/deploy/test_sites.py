@@ -52,7 +52,6 @@ def test_a_users_files_may_begin_with_a_byte_order_mark(aws, s3, tmp_path, monke
     gridshift("plan", SOURCE, "--reduce=max", f"--save={(plan := tmp_path / 'plan.json')}")
     plan.write_text(plan.read_text(), "utf-8-sig")
     gridshift("run", SOURCE, dest, f"--plan={plan}")
-    monkeypatch.delenv("GRIDSHIFT_STORES")
     assert python_api.open(dest)["t2m_count"].max() > 8000
 
 
