@@ -20,9 +20,9 @@ from support.multi_user import MultiUserCluster
 ONE_CHUNK_A_BATCH = {"GRIDSHIFT_TUNING": "max_batch_inputs=1"}
 
 
-def stop_halfway(job: HalfRead, nodes, awaits_staging=False) -> str:
+def stop_halfway(job: HalfRead, nodes, awaits_staging=False, submit=None) -> str:
     with job.held():
-        submitted = nodes.submit(*job.arguments)
+        submitted = submit() if submit else nodes.submit(*job.arguments)
         wait_until(lambda: job.is_past_half(nodes.status(submitted)), "most of the input")
         if awaits_staging:
             is_repository = job.dest.suffix == ".icechunk"
@@ -262,6 +262,44 @@ def test_another_cluster_keeps_the_shards_that_a_rechunk_has_put_in_a_repository
     assert any(event["is_staged"] for event in nodes.events("shard_restored"))
     gridshift("verify", job.dest)
     np.testing.assert_array_equal(gs.open(job.dest)["t2m"], zarr.open_group(job.source)["t2m"])
+
+
+def stop_once_a_chunk_is_written(job: HalfRead, nodes, lazy):
+    """Runs `lazy` into a repository until it has finished some tiles, and returns that DEST."""
+    job.dest = job.dest.with_suffix(".icechunk")
+    stop_halfway(job, nodes, True, lambda: lazy.submit(job.dest, cluster=nodes.location).id)
+    return job.dest
+
+
+@pytest.mark.parametrize("mode", ["w", "update"])
+def test_a_repository_takes_no_finished_tile_under_its_old_name(tmp_path, new_cluster, mode):
+    job = HalfRead(tmp_path, (), rows_per_chunk=7)
+    tiles = gs.source(job.source)["t2m"].chunk(time=-1, lat=5, lon=10)
+    nodes = new_cluster(2, env=ONE_CHUNK_A_BATCH)
+    dest = stop_once_a_chunk_is_written(job, nodes, tiles.rename("old"))
+
+    tiles.rename("new").to_zarr(dest, mode=mode)
+
+    np.testing.assert_array_equal(gs.open(dest)["new"], zarr.open_group(job.source)["t2m"])
+
+
+@pytest.mark.parametrize("mode", ["w", "update"])
+def test_a_repository_takes_no_tile_of_a_function_without_a_version(tmp_path, new_cluster, mode):
+    job, offset = HalfRead(tmp_path, (), rows_per_chunk=7), str(tmp_path / "offset.npy")
+
+    def shifted_max(values, axis):
+        return np.nanmax(values, axis).astype("f8") + np.load(offset)
+
+    function = gs.function(shifted_max, memory="192MiB", dtype="f8", per_cell=True)
+    lazy = gs.source(job.source)["t2m"].chunk(lat=5, lon=10).reduce(function, "time")
+    np.save(offset, 100.0)
+    dest = stop_once_a_chunk_is_written(job, new_cluster(2, env=ONE_CHUNK_A_BATCH), lazy)
+    np.save(offset, 0.0)
+
+    lazy.to_zarr(dest, mode=mode)
+
+    expected = np.nanmax(zarr.open_group(job.source)["t2m"][:], 0)
+    np.testing.assert_array_equal(gs.open(dest)["t2m"], expected)
 
 
 @pytest.mark.xfail(reason="each try of an update has its own staging", raises=AssertionError)

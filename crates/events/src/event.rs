@@ -145,6 +145,10 @@ define_events! {
 
     /// This node has begun to lead an attempt at a sub-shuffle.
     LeaderStarted {
+        /// The job's id.
+        job: String,
+        /// Whether an earlier attempt has left checkpoints.
+        is_resumed: bool,
         /// The sub-shuffle's label, such as its year.
         label: String,
         /// The number of leaders that the attempt had before this one.

@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 use crate::{
     ChunkFault, Interruption, MetadataChange, Promise, SimEvent, SourceFormat, UserScript,
     Violation,
-    checks::history::Need,
+    checks::{history::Need, net_progress::SeenProgress},
     host::{
         locations,
         process::{SimCluster, SimProcess},
@@ -23,9 +23,6 @@ use crate::{
 
 /// The engine repeats a request to a store for longer than this, so a shorter outage fails no job.
 const MIN_EXCUSING_OUTAGE: Duration = Duration::from_secs(10);
-/// A job may fail for lack of progress only after so many nodes were stopped, over so long a time.
-const MIN_EXCUSING_LOSSES: usize = 8;
-const MIN_EXCUSING_CHURN: Duration = Duration::from_secs(100);
 
 pub(crate) struct User {
     sim: Arc<SimCluster>,
@@ -35,8 +32,8 @@ pub(crate) struct User {
     pub dest: String,
     /// When the user last sent a submission.
     submitted: Mutex<Duration>,
-    /// When the user last saw a job further than it had ever been.
-    gained: Mutex<Duration>,
+    /// The job that the user last watched, and its progress.
+    watched: Mutex<(String, SeenProgress)>,
     /// The calls that repeated a submission of the interrupted job. Each may claim DEST late.
     duplicates: Mutex<u64>,
 }
@@ -47,8 +44,8 @@ impl User {
         let dest = format!("dest{}", process.pid);
         let client =
             Client::on(process.clone(), &locations::cluster()).expect("the store always opens");
-        let (submitted, gained, duplicates) = Default::default();
-        Self { sim: sim.clone(), script, process, client, dest, submitted, gained, duplicates }
+        let (submitted, watched, duplicates) = Default::default();
+        Self { sim: sim.clone(), script, process, client, dest, submitted, watched, duplicates }
     }
 
     pub async fn run(&self) {
@@ -131,7 +128,10 @@ impl User {
     }
 
     async fn watch(&self, job: JobId, workload: usize) -> JobStatus {
-        let (mut committed, mut most_bytes) = (0, 0);
+        let mut committed = 0;
+        if self.watched.lock().0 != job.to_string() {
+            *self.watched.lock() = (job.to_string(), SeenProgress::default());
+        }
         loop {
             let status = self.retry(|| self.client.watch(job)).await;
             if status.sub_shuffles_committed < committed {
@@ -142,9 +142,7 @@ impl User {
                 self.on_final_status(&status, workload);
                 return status;
             }
-            if status.bytes_done > most_bytes {
-                (most_bytes, *self.gained.lock()) = (status.bytes_done, self.sim.world.now());
-            }
+            self.watched.lock().1.record(self.sim.world.now(), status.bytes_done, committed);
         }
     }
 
@@ -207,14 +205,18 @@ impl User {
         log::last_time(&accepted).unwrap_or(Duration::MAX).min(*self.submitted.lock())
     }
 
-    /// Whether nodes were lost for long enough since the job last gained, or since its `start` if it has kept
-    /// beginning again from nothing.
-    fn may_have_got_nowhere(&self, start: Duration) -> bool {
-        let tries = log::times(&pattern!(SimEvent::Engine(Event::LeaderStarted { epoch: 0, .. })));
-        let has_kept_nothing =
-            tries.iter().filter(|&&time| time >= start).count() >= MIN_EXCUSING_LOSSES;
-        let has_stood_still = self.sim.world.now() >= *self.gained.lock() + MIN_EXCUSING_CHURN;
-        has_kept_losing_nodes(start) && (has_kept_nothing || has_stood_still)
+    /// Whether the job that the user has watched since its `start` has got nowhere while nodes were lost.
+    fn has_got_nowhere(&self, start: Duration) -> bool {
+        use crate::FaultKind::{Kill, Terminate};
+        let (own, seen) = &*self.watched.lock();
+        let own = own.clone();
+        let losses = log::times(&pattern!(SimEvent::FaultInjected { kind: Kill | Terminate, .. }));
+        let mut tries = log::times(&pattern!(
+            SimEvent::Engine(Event::LeaderStarted { job, epoch: 0, is_resumed: false, .. }) if *job == own
+        ));
+        // Sub-shuffles that begin side by side, with no loss between them, are one try.
+        tries.dedup_by_key(|began| losses.partition_point(|loss| loss <= began));
+        seen.has_got_nowhere((start, self.sim.world.now()), &losses, &tries)
     }
 
     /// Checks that the cause which `error` gives is true, and could keep a job that began at `start`
@@ -244,7 +246,7 @@ impl User {
         let causes: [(&[&str], bool); _] = [
             (&["changed"], (has_changed || is_redefined) && !error.contains("may have changed")),
             (&["crashes the process"], chunk_fault == Some(ChunkFault::Poison)),
-            (&["makes no net progress"], self.may_have_got_nowhere(start)),
+            (&["makes no net progress"], self.has_got_nowhere(start)),
             (&[PANIC_MESSAGE], chunk_fault == Some(ChunkFault::Panics)),
             (&["was removed", "lost since"], wiped >= Some(start)),
             (&["simulated error", "does not answer"], stranded(Need::Store) >= MIN_EXCUSING_OUTAGE),
@@ -268,12 +270,4 @@ impl User {
             world.violate(Promise::Liveness, format!("a job failed without cause: {error}"));
         }
     }
-}
-
-/// Whether nodes have been stopped so often since `start`, and for so long, that a job may have got nowhere.
-fn has_kept_losing_nodes(start: Duration) -> bool {
-    use crate::FaultKind::{Kill, Terminate};
-    let mut losses = log::times(&pattern!(SimEvent::FaultInjected { kind: Kill | Terminate, .. }));
-    losses.retain(|&time| time >= start);
-    losses.len() >= MIN_EXCUSING_LOSSES && losses.last() >= Some(&(start + MIN_EXCUSING_CHURN))
 }

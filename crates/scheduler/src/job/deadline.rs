@@ -11,7 +11,8 @@
 //! Time is wasted in two ways: waiting for a [silent store](super::silence), and between two
 //! [setbacks](Setback). A job gains when it gets further than it was in the last minute or so of such
 //! time. So the number of its losses does not matter, and a job that waits its turn has no deadline.
-//! A try of which nothing is kept has gained nothing, however far it came.
+//! A try of which nothing is kept has gained nothing, however far it came. Where one read takes
+//! minutes, the job also gains while a read lasts longer than all that were lost (journal 3200).
 //!
 //! The deadline is part of the job's record, so it outlives coordinators. Its clock is the job's age.
 
@@ -33,10 +34,21 @@ const PEAK_SPAN: Duration = MAX_WASTED_TIME.checked_div(8).unwrap();
 const PEAKS: usize = 5;
 /// A job may lose its first try and eight more, as it may with [`MAX_WASTED_TIME`].
 const MAX_LOST_TRIES_TIME: Duration = MAX_LOSS_TIME.checked_mul(9).unwrap();
+/// A read that has been arriving for this long is slow. Its job may finish nothing before its deadline.
+const MIN_SLOW_READ_TIME: Duration = Duration::from_mins(1);
 /// After a setback, a job's gains are saved at this interval, so that the next coordinator does not take
 /// the same progress for new. The interval grows by [`SAVE_BACKOFF`] with each save.
 const FIRST_SAVE_INTERVAL: Duration = Duration::from_millis(250);
 const SAVE_BACKOFF: f64 = 1.25;
+
+/// How far a job has come: by all its steps, and by what has reached the owners. The first moves while a batch
+/// is read, but its noise can hide a slow rise of the second. So a job gains by either (journal 3201).
+pub(crate) type Extent = [f64; 2];
+
+/// Whether `progress` is beyond all `peaks` by one measure.
+fn is_beyond(progress: Extent, peaks: &[Extent]) -> bool {
+    (0..progress.len()).any(|measure| peaks.iter().all(|peak| progress[measure] > peak[measure]))
+}
 
 /// An event that can undo a job's work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,7 +84,9 @@ impl Setback {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Deadline {
     /// The highest progress in each of the last spans of wasted time, newest first.
-    peaks: [f64; PEAKS],
+    peaks: [Extent; PEAKS],
+    /// The longest time for which a read has been arriving, since the progress last rose above the `peaks`.
+    longest_read: Duration,
     wasted: Duration,
     /// The job's age when it last had a setback, wasted time, or gained.
     counted_until: Duration,
@@ -90,13 +104,14 @@ pub struct Deadline {
 
 impl Deadline {
     /// The job has come as far as `progress`. Returns whether the record should be saved for that.
-    pub(crate) fn on_progress(&mut self, age: Duration, progress: f64) -> bool {
-        let (is_gain, has_risen) = (self.is_gain(progress), progress > self.peaks[0]);
-        (self.peaks[0], self.is_set_back) = (self.peaks[0].max(progress), false);
+    pub(crate) fn on_progress(&mut self, age: Duration, progress: Extent) -> bool {
+        let (is_gain, has_risen) = (self.is_gain(progress), is_beyond(progress, &self.peaks[..1]));
+        self.peaks[0] =
+            std::array::from_fn(|measure| self.peaks[0][measure].max(progress[measure]));
+        self.is_set_back = false;
         if is_gain {
-            self.counted_until = age;
-            if !std::mem::take(&mut self.wasted).is_zero() {
-                self.saves = (age, 0);
+            self.longest_read = Duration::ZERO;
+            if self.clear_waste(age) {
                 return true;
             }
         }
@@ -109,9 +124,26 @@ impl Deadline {
         must_save
     }
 
+    /// A read of the job has been arriving for this `time`. Returns whether the record should be saved for that.
+    pub(crate) fn on_read_time(&mut self, age: Duration, time: Duration) -> bool {
+        let is_gain = time > self.longest_read.max(MIN_SLOW_READ_TIME);
+        self.longest_read = self.longest_read.max(time);
+        is_gain && self.clear_waste(age)
+    }
+
+    /// The job has gained. Returns whether it had wasted time.
+    fn clear_waste(&mut self, age: Duration) -> bool {
+        let had_wasted = !std::mem::take(&mut self.wasted).is_zero();
+        self.counted_until = age;
+        if had_wasted {
+            self.saves = (age, 0);
+        }
+        had_wasted
+    }
+
     /// Whether `progress` is further than the job has come of late.
-    pub(crate) fn is_gain(&self, progress: f64) -> bool {
-        self.peaks.iter().all(|&peak| progress > peak)
+    pub(crate) fn is_gain(&self, progress: Extent) -> bool {
+        is_beyond(progress, &self.peaks)
     }
 
     /// Counts the time since the job's last setback or gain as wasted.
@@ -121,7 +153,7 @@ impl Deadline {
         self.wasted += setback.wasted_time(age.saturating_sub(self.counted_until));
         if span(self.wasted) > span_before {
             self.peaks.rotate_right(1);
-            self.peaks[0] = 0.0;
+            self.peaks[0] = Extent::default();
         }
         if setback != Setback::NodeLost && self.wasted + MIN_RETRY_TIME > MAX_WASTED_TIME {
             self.wasted = self.wasted.max(MAX_WASTED_TIME);
@@ -186,7 +218,7 @@ mod tests {
     fn failed_s(period_s: u64, peaks: impl IntoIterator<Item = f64>) -> Option<u64> {
         let mut deadline = Deadline::default();
         (1..).map(|loss| loss * period_s).zip(peaks).find_map(|(second, peak)| {
-            deadline.on_progress(Duration::from_secs(second), peak);
+            deadline.on_progress(Duration::from_secs(second), [peak; 2]);
             deadline.on_setback(Duration::from_secs(second), Setback::NodeLost);
             deadline.has_passed().then_some(second)
         })
@@ -211,7 +243,7 @@ mod tests {
         let mut deadline = Deadline::default();
         (1..).map(|loss| loss * period_s).zip(peaks).find_map(|(second, peak)| {
             let age = Duration::from_secs(second);
-            deadline.on_progress(age, peak);
+            deadline.on_progress(age, [peak; 2]);
             deadline.on_setback(age, Setback::NodeLost);
             deadline.on_start_from_nothing(age);
             deadline.has_passed().then_some(second)
@@ -238,8 +270,19 @@ mod tests {
         for minute in 1..100 {
             let age = Duration::from_mins(minute);
             deadline.on_setback(age, Setback::NodeLost);
-            deadline.on_progress(age, minute as f64);
+            deadline.on_progress(age, [minute as f64; 2]);
             assert!(!deadline.on_start_from_nothing(age) && !deadline.has_passed());
+        }
+    }
+
+    #[test]
+    fn a_job_gains_by_what_is_delivered_although_ever_less_is_being_read() {
+        let mut deadline = Deadline::default();
+        for loss in 1..100_u32 {
+            let age = loss * Duration::from_secs(15);
+            deadline.on_progress(age, [1.0 / f64::from(loss), f64::from(loss) / 1e4]);
+            deadline.on_setback(age, Setback::NodeLost);
+            assert!(!deadline.has_passed());
         }
     }
 
@@ -264,6 +307,22 @@ mod tests {
     fn a_job_that_keeps_some_of_its_work_and_gets_no_further_fails_in_time() {
         let is_in_time = |seed| failed_s(14, noise(seed)).unwrap() < 180;
         assert!((0..100).all(is_in_time), "chance gains have delayed the failure");
+    }
+
+    /// The second at which a job fails that loses a node every 10 s, and whose readers live for `life_s`.
+    fn failed_while_reading_s(life_s: u64) -> Option<u64> {
+        let mut deadline = Deadline::default();
+        (10..1000).step_by(10).find(|&second| {
+            let age = Duration::from_secs(second);
+            deadline.on_read_time(age, Duration::from_secs(second.min(life_s)));
+            deadline.on_setback(age, Setback::NodeLost);
+            deadline.has_passed()
+        })
+    }
+
+    #[test]
+    fn a_slow_read_is_a_gain_only_while_it_lasts_longer_than_those_that_were_lost() {
+        assert_eq!([50, 130, 1000].map(failed_while_reading_s), [Some(110), Some(240), None]);
     }
 
     #[test]

@@ -19,7 +19,7 @@ use std::{
 use gridshift_runtime::NodeId;
 use tokio::time::Instant;
 
-use super::Job;
+use super::{Job, deadline::Extent};
 
 /// A node is taken off a job after this much silence: one timeout of a request, and its retry.
 const FIRST_PATIENCE: Duration = Duration::from_secs(35);
@@ -96,7 +96,7 @@ impl Job {
     }
 
     /// The job has come as far as `progress`. Returns whether its record should be saved.
-    pub(crate) fn on_progress(&mut self, now: Instant, progress: f64) -> bool {
+    pub(crate) fn on_progress(&mut self, now: Instant, progress: Extent) -> bool {
         let (age, silence) = (self.age(now), &mut self.silence);
         if self.record.deadline.is_gain(progress) {
             (silence.combined, silence.do_others_answer) = (Duration::ZERO, false);

@@ -13,7 +13,10 @@ use crate::{
     EndReason, Job, JobId,
     attempts::RunningAttempt,
     faults::Audience,
-    job::{deadline::MAX_WASTED_TIME, silence::SUSPECT_SILENCE},
+    job::{
+        deadline::{Extent, MAX_WASTED_TIME},
+        silence::SUSPECT_SILENCE,
+    },
     state::ClusterState,
 };
 
@@ -106,7 +109,9 @@ impl Supervisor<'_> {
         let ClusterState { attempts, jobs, .. } = self.state;
         let Some(job) = jobs.get_mut(id) else { return };
         let progress = progress_of(job, attempts.of_job(id));
-        if job.on_progress(self.now, progress) {
+        let longest_read = attempts.of_job(id).map(|running| running.progress.longest_read).max();
+        let (age, has_gained) = (job.age(self.now), job.on_progress(self.now, progress));
+        if job.deadline_mut().on_read_time(age, longest_read.unwrap_or_default()) || has_gained {
             jobs.save(id);
         }
     }
@@ -126,7 +131,7 @@ fn longest_silence<'a>(running: impl Iterator<Item = &'a RunningAttempt>) -> Dur
 /// since on a slow store a batch can take minutes for each. A commit counts for more than all that
 /// leads to it. What is delivered counts as fetched and decoded too, since it may come from a checkpoint
 /// (journal 1802). Even then, each read that arrives counts a little.
-fn progress_of<'a>(job: &Job, running: impl Iterator<Item = &'a RunningAttempt>) -> f64 {
+fn progress_of<'a>(job: &Job, running: impl Iterator<Item = &'a RunningAttempt>) -> Extent {
     let plan = &job.plan().physical;
     let mean_result_bytes = plan.result_bytes() as f64 / plan.sub_shuffles() as f64;
     let mean_chunks = plan.input_chunks() as f64 / plan.sub_shuffles() as f64;
@@ -136,7 +141,8 @@ fn progress_of<'a>(job: &Job, running: impl Iterator<Item = &'a RunningAttempt>)
         let fetched = progress.reads / mean_chunks.max(1.0);
         let [at_least_fetched, read] = [fetched, read].map(|share| share.max(progress.done));
         let shares = [at_least_fetched, read, progress.done, written].map(|share| share.min(1.0));
-        shares.iter().sum::<f64>() + fetched.min(1.0) / 100.0
+        [shares.iter().sum::<f64>() + fetched.min(1.0) / 100.0, progress.done]
     });
-    5.0 * (plan.sub_shuffles() - job.uncommitted()) as f64 + under_way.sum::<f64>()
+    let committed = (plan.sub_shuffles() - job.uncommitted()) as f64;
+    under_way.fold([5.0 * committed, committed], |sum, own| [sum[0] + own[0], sum[1] + own[1]])
 }

@@ -97,7 +97,9 @@ pub(super) fn checkpoint_claim(attempt: &Attempt) -> Option<Claim> {
 /// The key of the checkpoints of `task`.
 pub(super) fn cipher(claim: Claim, task: &Task) -> Cipher {
     let place = (claim.id, task.sub_shuffle.index);
-    let identity = (CHECKPOINT_FORMAT, claim.secret, place, task.recipe());
+    // Finished files pass to another job only as its manifests would. Without a recipe they stay with this one.
+    let files = task.manifest_recipe().ok_or((claim.revision, claim.generation));
+    let identity = (CHECKPOINT_FORMAT, claim.secret, place, task.recipe(), files);
     Cipher::new(&postcard::to_stdvec(&identity).expect("it is plain data"))
 }
 

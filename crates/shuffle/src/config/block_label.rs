@@ -1,7 +1,7 @@
 //! The number in a block's header, which says what part of its batch the block stands for.
 //!
 //! A reader that must leave *cuts* a long batch: it sends its partial results so far, and a later reader
-//! begins at the next round. The blocks of a batch that was never cut keep their plain numbers.
+//! begins at the next round. For a periodic checkpoint the same reader does. The blocks of a batch that was never cut keep their plain numbers.
 
 use super::Batches;
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use gridshift_grid::Tile;
 use gridshift_plan::SubShuffle;
 use gridshift_reduce::Cancellation;
 use gridshift_reduce::Exchange;
@@ -10,8 +11,8 @@ use gridshift_storage::FetchLimits;
 use gridshift_timing::{Activity, Timer};
 
 use crate::{
-    Attempt, Sizing, Wait,
-    config::Batches,
+    Attempt, Compaction, Sizing, Wait,
+    config::{Batches, RECORD_OVERHEAD_BYTES},
     context::{ReportState, WorkerContext},
     health::Work,
 };
@@ -100,6 +101,26 @@ impl AttemptContext {
 
     pub fn sub_shuffle(&self) -> &SubShuffle {
         &self.attempt.task.sub_shuffle
+    }
+
+    /// Whether compaction makes room for any number of cuts in `tile`, whose blocks may take `limit_bytes`.
+    pub fn compacts_cuts(&self, tile: &Tile, limit_bytes: u64) -> bool {
+        let (costs, sizing) = (self.exchange.costs(tile), self.sizing());
+        let next_bytes = sizing.blocks.block_bytes(tile, &costs) + 2 * RECORD_OVERHEAD_BYTES;
+        let compacted_bytes =
+            costs.compacted_bytes_below(tile.region.elements(), self.batches.exchange_numbers());
+        sizing.owner.compaction != Compaction::Never
+            && compacted_bytes.is_some_and(|bytes| bytes + next_bytes <= limit_bytes)
+    }
+
+    /// Whether [`Self::compacts_cuts`] holds for every tile of the sub-shuffle. This blocks.
+    pub fn do_all_tiles_take_cuts(&self) -> bool {
+        let (sub_shuffle, sizing) = (self.sub_shuffle(), self.sizing());
+        (0..sub_shuffle.tiles()).all(|index| {
+            let (tile, pieces) = (sub_shuffle.tile(index), sub_shuffle.pieces_of(index));
+            let (costs, compaction) = (self.exchange.costs(&tile), sizing.owner.compaction);
+            self.compacts_cuts(&tile, sizing.blocks.tile_bytes(&tile, &costs, pieces, compaction))
+        })
     }
 
     /// Turns `reservation` into a buffer that holds any frame of this attempt.

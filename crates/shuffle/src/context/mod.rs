@@ -6,6 +6,7 @@
 //! ```
 
 mod attempt;
+mod read_clock;
 mod report;
 mod store_waits;
 mod stuck_memory;

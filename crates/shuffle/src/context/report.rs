@@ -11,7 +11,7 @@ use gridshift_timing::Breakdown;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::{sync::Notify, time::Instant};
 
-use super::StoreWaitMeter;
+use super::{StoreWaitMeter, read_clock::ReadClock};
 use crate::{
     CacheHits, Wait,
     health::{BusyClock, BusyGuard, LinkClocks, Work},
@@ -62,6 +62,7 @@ pub(crate) struct PendingReport {
     /// The core seconds that this member has collected from its timer.
     pub core_s: Breakdown,
     pub store_waits: StoreWaitMeter,
+    pub read_clock: ReadClock,
     /// Each current wait and when it began, by a number that is never reused.
     waits: BTreeMap<u64, (Wait, Instant)>,
     waits_begun: u64,

@@ -344,6 +344,8 @@ impl LeaderDriver {
         let Sizing { batches, batching, exchange, owner, .. } = attempt.sizing;
         let (label, gang) = (&attempt.task.sub_shuffle.label, self.gang.borrow().len());
         Event::LeaderStarted {
+            job: format!("{:016x}", attempt.job),
+            is_resumed: attempt.resumed_order.is_some(),
             label: label.clone(),
             epoch: self.epoch.into(),
             members: gang,

@@ -36,6 +36,8 @@ pub struct Progress {
     pub costs: Costs,
     /// The reads that have reached the members that are left. One that is under way counts in part.
     pub reads: f64,
+    /// The longest time for which a member's unfinished reads have been arriving.
+    pub longest_read: Duration,
     /// The input that the members took from the local cache.
     pub cache_hits: CacheHits,
     /// What the members' cores have done, or waited for.

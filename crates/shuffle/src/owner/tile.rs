@@ -18,7 +18,7 @@ use super::{
     tile_buffer::{TileBuffer, counted_bytes},
 };
 use crate::{
-    config::{BlockLimits, Compaction, RECORD_OVERHEAD_BYTES},
+    config::{BlockLimits, Compaction},
     receipts::ReadSummary,
     wire::{
         BatchSet,
@@ -303,16 +303,12 @@ impl OwnedTile {
 
     /// Whether the blocks that are yet to come are sure of their room, if a cut takes `bytes` of it.
     fn can_spare(&self, context: &OwnerContext, bytes: u64) -> bool {
-        let (costs, limits) = (self.costs(context), context.sizing().blocks);
-        let compacted_bytes = costs
-            .compacted_bytes_below(self.tile.region.elements(), context.batches.exchange_numbers())
-            .filter(|_| context.sizing().owner.compaction != Compaction::Never);
-        let next_bytes = limits.block_bytes(&self.tile, &costs) + 2 * RECORD_OVERHEAD_BYTES;
         if self.is_sized_for_pruning(context)
-            || compacted_bytes.is_some_and(|bytes| bytes + next_bytes <= self.buffer.limit_bytes())
+            || context.compacts_cuts(&self.tile, self.buffer.limit_bytes())
         {
             return true;
         }
+        let (costs, limits) = (self.costs(context), context.sizing().blocks);
         let blocks = &self.missing.lock().blocks;
         let batches: BatchSet =
             blocks.iter().map(|block| context.batches.of_block(block)).collect();

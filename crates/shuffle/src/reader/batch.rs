@@ -132,10 +132,26 @@ impl Batch {
         Ok(())
     }
 
-    /// Ends the reading here. The partial results of the rounds read so far are then due.
+    /// The number of the round after the last one that has been read.
+    fn next_round(&self) -> u32 {
+        let last_read = self.rounds_read.checked_sub(1).map(|index| &self.inputs.rounds[index]);
+        last_read.map_or(self.label.first_round, |round| round.number + 1)
+    }
+
+    /// Ends the reading here. The partial results of the rounds read since it began are then due.
     pub fn cut(&mut self) {
-        if self.rounds_read > 0 {
+        if self.next_round() > self.label.first_round {
             (self.label.is_cut, self.next_run, self.next_tile) = (true, 0, 0);
+        }
+    }
+
+    /// Once the blocks of a cut are written, begins a new reading there, for the tiles that have more inputs.
+    pub fn read_on(&mut self, context: &ReaderContext) {
+        if self.label.is_cut {
+            let runs = mem::take(&mut self.runs).into_iter().map(|senders| senders.run);
+            self.runs = RunSenders::all(context, runs.filter(|run| self.is_cut_for(run)).collect());
+            self.label = BlockLabel { first_round: self.next_round(), is_cut: false, ..self.label };
+            self.next_run = self.runs.len();
         }
     }
 

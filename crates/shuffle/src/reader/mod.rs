@@ -29,8 +29,10 @@ use std::{
 };
 
 use gridshift_timing::Activity;
-use tokio::sync::{OnceCell, Semaphore, watch};
-use tokio_util::sync::CancellationToken;
+use tokio::{
+    sync::{OnceCell, Semaphore, watch},
+    time::Instant,
+};
 
 use self::{
     batch::Batch,
@@ -67,8 +69,8 @@ pub(crate) struct Reader {
     /// One permit for each batch in memory. CPU permits do not limit these batches: a paused batch has
     /// no CPU permit.
     in_memory: Semaphore,
-    /// Cancelled when long batches must send what they have, because the member is about to leave.
-    pub cut: CancellationToken,
+    /// The long batches that began before this time must send what they have, for a checkpoint.
+    cut_before: watch::Sender<Instant>,
 }
 
 impl Reader {
@@ -89,7 +91,7 @@ impl Reader {
             routes: watch::Sender::default(),
             feedback,
             in_memory,
-            cut: CancellationToken::new(),
+            cut_before: watch::Sender::new(Instant::now()),
         });
         let delivering = reader.clone().deliver_log();
         reader.context.scope.spawn(async { match delivering.await {} });
@@ -102,6 +104,11 @@ impl Reader {
         self.log.follow(&table);
         let routes = self.routes.borrow().next(table, self.context.sub_shuffle().shards());
         self.routes.send_replace(Arc::new(routes));
+    }
+
+    /// Cuts the long batches that have begun before `time`, or will.
+    pub fn cut_batches_before(&self, time: Instant) {
+        self.cut_before.send_modify(|before| *before = time.max(*before));
     }
 
     /// The batches of which the log has blocks to deliver.
@@ -166,6 +173,13 @@ impl Reader {
         if awaits_store {
             Box::pin(self.await_store(&read, &in_flight)).await;
         }
+    }
+
+    /// Waits until the owners have all blocks of a batch so far. They take a cut only after the blocks before it,
+    /// and those after it only then.
+    async fn await_delivery(&self, in_flight: &InFlightBatch) {
+        drop(in_flight.sending.write().await);
+        self.log.deliver(in_flight.batch).await;
     }
 
     /// The newest routes. While every shard starts again they have no owners, and blocks that were

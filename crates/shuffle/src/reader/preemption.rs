@@ -11,6 +11,7 @@
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
+use futures::FutureExt;
 use gridshift_events::Event;
 use gridshift_formats::Result;
 use gridshift_runtime::{CpuPermit, Reservation};
@@ -168,12 +169,13 @@ impl Reader {
         let (context, memory_queue) = (&self.context, &self.context.budgets.memory_queue);
         let BatchStart { routes, inputs, fetches, mut permit, reservation } = start;
         let is_borrowed = context.memory.reading.is_borrowed(&reservation);
+        let (mut began, mut cut_before) = (Instant::now(), self.cut_before.subscribe());
         let (mut batch, mut fetches) = {
             let (read, inputs) = (read.clone(), inputs.clone());
             let new = move |context: &ReaderContext| {
                 Batch::new(context, &read, routes, inputs, reservation)
             };
-            self.read_until_preempted(new, fetches, &mut permit, is_borrowed).await?
+            self.read_until_preempted(new, fetches, &mut permit, is_borrowed, began).await?
         };
         while !batch.is_read() {
             if batch.next_destination(context).is_some() {
@@ -195,12 +197,17 @@ impl Reader {
                 };
                 tokio::select! {
                     biased;
-                    () = self.cut.cancelled() => {
-                        // An owner takes a cut only after the blocks of the rounds before it.
-                        drop(in_flight.sending.write().await);
-                        self.log.deliver(read.batch).await;
+                    () = cut_before.wait_for(|&before| began < before).map(drop) => {
+                        self.await_delivery(in_flight).await;
                         batch.cut();
-                        return Ok(Some((batch, CpuPermit::unmetered())));
+                        if context.report_state.pending().is_leaving {
+                            return Ok(Some((batch, CpuPermit::unmetered())));
+                        }
+                        batch = self.write_frames(batch, in_flight).await;
+                        self.await_delivery(in_flight).await;
+                        batch.read_on(context);
+                        began = Instant::now();
+                        continue;
                     }
                     () = starvation, if is_borrowed || holds_fetches => {}
                     permit = resume => break permit?,
@@ -211,8 +218,9 @@ impl Reader {
                 fetches = Fetches::default();
                 self.yield_memory(read).await;
             };
-            (batch, fetches) =
-                self.read_until_preempted(|_| batch, fetches, &mut permit, is_borrowed).await?;
+            (batch, fetches) = self
+                .read_until_preempted(|_| batch, fetches, &mut permit, is_borrowed, began)
+                .await?;
         }
         Ok(Some((batch, permit)))
     }
@@ -226,9 +234,10 @@ impl Reader {
         mut fetches: Fetches,
         permit: &mut CpuPermit,
         is_borrowed: bool,
+        began: Instant,
     ) -> Result<(Batch, Fetches)> {
         let (context, permit_number) = (self.context.clone(), permit.number());
-        let cut = self.cut.clone();
+        let cut_before = self.cut_before.subscribe();
         let reading = self.context.compute(Activity::Filtering, move || {
             let (mut batch, budgets, priority) =
                 (batch(&context), &context.budgets, &context.priority);
@@ -237,7 +246,7 @@ impl Reader {
                 batch.read_round(&context, fetches.round.take())?;
                 // An attempt that has ended has lost its permit too, so this also stops its work.
                 if batch.is_read()
-                    || cut.is_cancelled()
+                    || began < *cut_before.borrow()
                     || batch.next_destination(&context).is_some()
                     || budgets.cpu_permits.is_preempted(permit_number)
                     || context.gate.is_behind_another_job()

@@ -58,7 +58,7 @@ impl Prefetcher {
         })
     }
 
-    /// Waits for the next round. There must be one.
+    /// Waits for the next round. There must be one. If the wait is dropped, that round is still the next.
     pub async fn next(&mut self) -> Result<FetchedRound> {
         let context = self.context.clone();
         if self.started.is_empty() {
@@ -67,10 +67,12 @@ impl Prefetcher {
             self.start(context.timer.wait(Activity::Memory, reservation).await);
         }
         self.run_ahead();
-        let round = self.started.pop_front().expect("a round has been started");
+        let round = self.started.front_mut().expect("a round has been started");
         let _busy = context.report_state.busy.begin(Work::Task);
         let round = context.timer.wait(Activity::Store, round);
-        match context.report_state.wait(Wait::Store, round).await {
+        let round = context.report_state.wait(Wait::Store, round).await;
+        self.started.pop_front();
+        match round {
             Ok(round) => round,
             // The attempt has ended, and this task is about to be cancelled.
             Err(_) => std::future::pending().await,

@@ -224,6 +224,8 @@ pub(crate) struct StoreUse {
     pub is_store_bound: bool,
     /// How many of the member's reads have arrived. One that is under way counts in part.
     pub reads: f64,
+    /// For how long reads have been arriving since the member last decoded any.
+    pub read_time: Duration,
 }
 
 /// A leader's response to a [`Report`]: what the member is to do next.

@@ -35,6 +35,8 @@ const PERIODIC_COST_DIVISOR: u32 = 40;
 const CHURN_COST_DIVISOR: u32 = 2;
 /// Members then save once in so many peer timeouts.
 const CHURN_PERIOD_PEER_TIMEOUTS: u32 = 2;
+/// A periodic checkpoint leaves out the sums of batches that are younger than its period divided by this.
+const UNCUT_AGE_DIVISOR: u32 = 10;
 /// The speed at which a member is taken to save, until it has measured that.
 const ASSUMED_BYTES_PER_S: f64 = 200e6;
 /// The speed that a whole gang is taken to get from the store for its first periodic checkpoint.
@@ -168,7 +170,7 @@ impl Checkpointer {
 
     /// Saves a checkpoint whenever that costs little beside the work that it protects. Returns when one
     /// has failed, or the member leaves.
-    pub async fn save_periodically(&self) {
+    pub async fn save_periodically(&self, reader: &Reader) {
         let (mut blocks_at, mut measured_bytes_per_s) = (None, None);
         let saving = async {
             loop {
@@ -177,10 +179,16 @@ impl Checkpointer {
                 let divisor = if is_churning { CHURN_COST_DIVISOR } else { PERIODIC_COST_DIVISOR };
                 let assumed = ASSUMED_BYTES_PER_S.min(ASSUMED_STORE_BYTES_PER_S / members as f64);
                 let unsaved = blocks_at.unwrap_or(*self.began.lock()).elapsed().max(period);
-                let (began, time) = (Instant::now(), unsaved / divisor);
+                let time = unsaved / divisor;
                 // A margin, since one save that runs out of time is the last.
                 let max_bytes = measured_bytes_per_s.map_or(assumed, |speed: f64| speed / 2.0)
                     * time.as_secs_f64();
+                if !is_churning && self.should_cut(max_bytes).await {
+                    reader.cut_batches_before(Instant::now() - period / UNCUT_AGE_DIVISOR);
+                    // All members cut at the same time, and the sums of each must reach this owner.
+                    sleep(period / divisor / 2).await;
+                }
+                let began = Instant::now();
                 let limits = Limits { max_bytes, deadline: began + time, is_leaving: false };
                 let Some(bytes) = Box::pin(self.save(limits)).await else { return };
                 if bytes > 0 {
@@ -192,6 +200,16 @@ impl Checkpointer {
             }
         };
         self.leaving.run_until_cancelled(saving).await;
+    }
+
+    /// Whether a periodic checkpoint of up to `max_bytes` should have the sums of unfinished batches. Every tile
+    /// must be sure to take them, or a batch that outlasts the period would begin again each time (journal 3202).
+    async fn should_cut(&self, max_bytes: f64) -> bool {
+        let context = self.context.clone();
+        context.batches.can_be_cut()
+            && self.checkpoints().is_some()
+            && self.held_bytes().await as f64 <= max_bytes
+            && self.context.scope.blocking(move || context.do_all_tiles_take_cuts()).await
     }
 
     /// Waits until the leaving members have delivered their batches, or nothing moves.
@@ -224,7 +242,7 @@ impl Checkpointer {
         };
         if self.context.batches.can_be_cut() {
             wait(2).await;
-            reader.cut.cancel();
+            reader.cut_batches_before(deadline);
             wait(2).await;
         } else {
             wait(1).await;

@@ -226,9 +226,10 @@ impl Member {
         let shared = self.context().and_then(|shared| shared.upgrade()).expect("the roles hold it");
         let checkpointer = Arc::new(Checkpointer::new(shared, owner.clone()));
         self.checkpointer.get_or_init(|| checkpointer.clone());
-        scope.spawn(async move { checkpointer.save_periodically().await });
         let (reader, _) =
             self.roles.get_or_init(|| (Reader::new(reader, owner.clone()), owner.clone()));
+        let cut = reader.clone();
+        scope.spawn(async move { checkpointer.save_periodically(&cut).await });
         report_state.changed.notify_one();
         loop {
             tokio::time::sleep(PRESSURE_POLL_INTERVAL).await;
@@ -328,12 +329,15 @@ impl Member {
             || budgets.cpu_permits.is_held_ahead_of(&self.priority);
         let mut pending = self.report_state.pending();
         pending.core_s += self.timer.collect();
+        let reads = StoreWatch::current().map_or(0.0, |watch| watch.reads());
+        let decoded_bytes = pending.costs.bytes_read;
         let store_use = StoreUse {
             is_fetching: is_behind_another_job
                 || self.gate.has_read_within(self.worker.timeouts.rpc()),
             mostly_waits: self.mostly_waits_for_store(&mut pending),
             is_store_bound: self.gate.is_store_bound(),
-            reads: StoreWatch::current().map_or(0.0, |watch| watch.reads()),
+            reads,
+            read_time: pending.read_clock.update(decoded_bytes, reads),
         };
         let ahead =
             self.roles.get().map_or(0, |(reader, _)| reader.batches_ahead(&pending.reading));

@@ -6,4 +6,5 @@ pub(crate) mod excuses;
 pub(crate) mod false_alarms;
 pub(crate) mod history;
 pub(crate) mod lasting;
+pub(crate) mod net_progress;
 pub(crate) mod oracle;

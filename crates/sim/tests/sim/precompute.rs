@@ -143,7 +143,7 @@ fn on_a_saturated_store_six_quantiles_read_once_and_wait_at_most_2_1_times_as_lo
     assert!(read <= 1.1 && wait <= 2.1, "read {read}, waited {wait}");
 }
 
-/// A known issue (journal 2809). The first assertion notices if it gets worse.
+/// A known issue (journal 3203). The first assertion notices if it gets worse.
 #[test]
 #[should_panic(expected = "over 2.1 times")]
 fn on_busy_cores_six_quantiles_read_once_and_wait_at_most_2_1_times_as_long_as_one() {
@@ -296,13 +296,12 @@ fn jobs_run_alone_if_their_statistics_are_damaged() {
     check(&scenario, |report| {
         report.has(&pattern!(Engine(CachedResultRejected { .. })))
             && !report.has(&pattern!(Engine(RetryCharged { .. })))
-            && times_read(report) <= 4.3
+            && times_read(report) <= 4.1
     });
 }
 
-/// A known issue: in a few runs, some batches are read twice (journal 2809).
+/// A regression test: a batch that waited for a busy owner was read twice (journal 3203).
 #[test]
-#[should_panic(expected = "read over 4.1 times")]
 fn damaged_statistics_cost_each_job_only_one_read() {
     let scenario = with_fault(FaultTarget::All, FaultKind::DamageCache, FaultPhase::Copying, 0);
     let is_cheap = |seed| times_read(&run(&Scenario { seed, ..scenario.clone() })) <= 4.1;
@@ -407,6 +406,23 @@ fn a_fill_reads_each_month_once_through_the_loss_of_the_coordinator() {
         let has_failed = report.has(&pattern!(Engine(JobEnded { error: Some(_), .. })));
         report.count(&finished()) == 12 && !has_failed && report.reads <= 24 * (365 + 6 * 31)
     });
+}
+
+/// A known issue: a fill has no DEST, which is where checkpoints are kept (journal 3206).
+#[test]
+#[should_panic(expected = "the fill kept nothing")]
+fn a_fill_goes_on_from_a_checkpoint_after_all_nodes_were_stopped() {
+    let stop = Fault::after_reading_for(START, FaultTarget::All, FaultKind::Terminate);
+    let request = Workload { grid: (12, 18), tile: (3, 3), ..Workload::yearly_p90(1) };
+    let precomputing =
+        Precomputing { period: Period::Year, fills: true, ..Precomputing::monthly() };
+    let report = run(&Scenario {
+        precomputing: Some(precomputing),
+        faults: vec![Fault { duration: Duration::from_secs(20), ..stop }],
+        ..Scenario::of_jobs(0, vec![(100.0, request)])
+    });
+    assert!(report.violation.is_none() && report.has(&pattern!(FaultInjected { .. })));
+    assert!(report.has(&pattern!(Engine(ShardRestored { .. }))), "the fill kept nothing");
 }
 
 #[test]

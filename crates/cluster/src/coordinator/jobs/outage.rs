@@ -239,14 +239,15 @@ impl OutageCheck {
     fn fail(&self, jobs: &[AffectedJob]) {
         for AffectedJob { id, location, probe, .. } in jobs {
             let location = probe.as_ref().map_or(location, StoreAccess::location);
-            let error = format!(
-                "{location} does not answer any node that was asked\n  \
-                 Check that the store can be reached, and run the same command again."
-            );
-            let failure = Failure::new(FailureKind::StoreFailed, error).about(location);
             self.context.scheduler.update(|scheduler, _| {
                 let job = scheduler.active_job_mut(*id)?;
                 let dest = &job.record().submission.dest;
+                let role = if location.is_within(dest) { "DEST" } else { "the source" };
+                let error = format!(
+                    "{role} {location} does not answer any node that was asked\n  \
+                     Check that the store can be reached, and run the same command again."
+                );
+                let failure = Failure::new(FailureKind::StoreFailed, error).about(location);
                 if jobs.iter().any(|gone| gone.id == *id && gone.location == *dest) {
                     job.on_dest_gone();
                 }

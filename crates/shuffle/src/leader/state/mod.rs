@@ -399,6 +399,10 @@ impl Leader {
             waiting_for: waits.min().or(lacks_space.then_some(Wait::Scratch)),
             costs: self.costs.values().copied().sum(),
             reads: reports().map(|report| report.store_use.reads).sum(),
+            longest_read: reports()
+                .map(|report| report.store_use.read_time)
+                .max()
+                .unwrap_or_default(),
             cache_hits,
             core_s: Breakdown::of_gang(self.core_s.values().copied()),
             is_store_bound: self.members.majority(|report| Some(report.store_use.is_store_bound))

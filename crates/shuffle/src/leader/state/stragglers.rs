@@ -73,6 +73,8 @@ impl Leader {
                 member.report.as_ref().is_some_and(|report| report.is_behind_another_job);
             member.pace.record_waits(waited, gives_way);
         }
+        let busiest_owner =
+            self.members.active().map(|owner| (owner.pace.owning_since_tick, owner.peer.id)).max();
         for member in self.members.all_mut() {
             let crowding = f64::from(attempts(member)) / f64::from(median_attempts);
             member.pace.tick(median_load, worked, crowding);
@@ -85,7 +87,7 @@ impl Leader {
         let passed = passed.min(self.timeouts.own_pause());
         self.compare_inputs(passed);
         self.move_late_shards();
-        self.repeat_late_reads(passed, worked);
+        self.repeat_late_reads(passed, worked, busiest_owner);
     }
 
     /// Compares how many batches each owner has received with the median owner.
@@ -176,8 +178,14 @@ impl Leader {
     }
 
     /// Speculative execution: stops waiting for late batches, so that other readers repeat them. In
-    /// the time that has `passed`, the median owner has `worked` for so long.
-    fn repeat_late_reads(&mut self, passed: Duration, worked: Duration) {
+    /// the time that has `passed`, the median owner has `worked` for so long, and the `busiest_owner` for
+    /// so long on its shards.
+    fn repeat_late_reads(
+        &mut self,
+        passed: Duration,
+        worked: Duration,
+        busiest_owner: Option<(Duration, NodeId)>,
+    ) {
         // While most readers are at the same step, they wait for something that they have in common.
         let are_most = |is_idle: fn(&MemberState) -> bool| {
             let idle = self.members.active().filter(|member| member.may_read() && is_idle(member));
@@ -201,7 +209,10 @@ impl Leader {
             if member.in_hand.is_empty() {
                 member.read_delay = Delay::default();
             } else if have_most_delivered || have_most_read && is_reading {
-                member.read_delay.add(passed, worked);
+                // So it would for an owner that is busy, however idle the others are (journal 3203).
+                let awaited =
+                    busiest_owner.filter(|&(_, id)| awaits_owners && id != member.peer.id);
+                member.read_delay.add(passed, awaited.map_or(worked, |(busy, _)| busy.max(worked)));
                 if member.is_overdue() || member.read_delay.justifies_repeat(repeat_time, min_delay)
                 {
                     let overdue = if have_most_delivered { Overdue::All } else { Overdue::Unread };

@@ -74,7 +74,11 @@ fn nodes_with_empty_disks_go_on_after_all_were_stopped() {
 
 /// Each batch of `workload` lasts much of the 200 s of reading, and keeps its sums in its reader.
 fn in_long_batches(workload: Workload, faults: &[Fault]) -> Scenario {
-    let mut scenario = reading_for(5 * READ_TIME, workload, faults);
+    reading_in_long_batches(5 * READ_TIME, workload, faults)
+}
+
+fn reading_in_long_batches(time: Duration, workload: Workload, faults: &[Fault]) -> Scenario {
+    let mut scenario = reading_for(time, workload, faults);
     (scenario.tuning, scenario.capacity.threads) = (gridshift_tuning::Tuning::default(), 16);
     scenario.capacity.memory_bytes = 512 * MIB;
     scenario.tuning.max_batch_inputs = 2;
@@ -91,6 +95,47 @@ fn sums_that_readers_hold_are_kept_when_all_nodes_are_stopped() {
     let stops = [1.2, 3.5].map(|share| at_share(share, FaultTarget::All, FaultKind::Terminate));
     for workload in with_partial_results() {
         check(&in_long_batches(workload, &stops), has_resumed(1.2));
+    }
+}
+
+/// Each batch lasts much of the 800 s of reading.
+#[test]
+fn sums_that_readers_hold_are_saved_now_and_then_and_survive_a_power_cut() {
+    let cut = Fault::after_reading_for(Duration::from_mins(11), FaultTarget::All, FaultKind::Kill);
+    for workload in with_partial_results().into_iter().take(2) {
+        let scenario = reading_in_long_batches(20 * READ_TIME, workload, &[cut]);
+        check(&lasting(1500, scenario), has_resumed(1.25));
+    }
+}
+
+/// A known issue: these tiles have no room for more sums than their batches will send (journal 3202).
+#[test]
+#[should_panic(expected = "the sums were not saved")]
+fn sums_beside_a_quantile_survive_a_power_cut() {
+    let cut = Fault::after_reading_for(Duration::from_mins(11), FaultTarget::All, FaultKind::Kill);
+    let [.., workload] = with_partial_results();
+    let report = run(&lasting(1500, reading_in_long_batches(20 * READ_TIME, workload, &[cut])));
+    assert_eq!(report.violation, None);
+    assert!(has_resumed(1.25)(&report), "the sums were not saved");
+}
+
+/// A known issue: no node lives for over 30 s, and a batch takes longer (journal 3202).
+#[test]
+#[should_panic(expected = "the mean kept too little")]
+fn a_mean_ends_although_its_two_nodes_keep_being_killed_in_turn() {
+    let report = run(&among_kills(in_long_batches(mean(), &[])));
+    assert_eq!(report.violation, None);
+    assert!(has_ended_among_kills(&report), "the mean kept too little");
+}
+
+#[test]
+fn periodic_checkpoints_of_sums_cost_few_reads_and_little_time() {
+    let time = Duration::from_secs(1300);
+    for workload in with_partial_results() {
+        check(&lasting(1300, reading_in_long_batches(time, workload, &[])), |report| {
+            report.reads as f64 <= 1.1 * HOURS as f64
+                && report.waits_s().iter().all(|&wait_s| wait_s < 1.1 * time.as_secs_f64())
+        });
     }
 }
 
@@ -116,9 +161,8 @@ fn nodes_that_replace_others_save_when_those_would_have() {
     check(&lasting(1000, scenario), |report| never_fails(report) && has_restored(report));
 }
 
-/// No node lives for over 30 s, and reading takes 150 s.
-#[test]
-fn a_job_ends_although_its_two_nodes_keep_being_killed_in_turn() {
+/// `quiet` on two nodes, one of which is killed every 15 s for ten minutes.
+fn among_kills(quiet: Scenario) -> Scenario {
     let kill = |number: u32| Fault {
         duration: Duration::from_secs(1),
         ..Fault::after_reading_for(
@@ -128,15 +172,21 @@ fn a_job_ends_although_its_two_nodes_keep_being_killed_in_turn() {
         )
     };
     let faults: Vec<_> = (1..=40).map(kill).collect();
-    let churn = Scenario { nodes: 2, ..reading_for(Duration::from_secs(150), p90(), &faults) };
-    let scenario = lasting(600, churn);
+    lasting(600, Scenario { nodes: 2, faults, ..quiet })
+}
+
+fn has_ended_among_kills(report: &RunReport) -> bool {
+    let ended_s = report.times_s(&pattern!(UserTold(Committed)));
+    never_fails(report) && ended_s.first().is_some_and(|&ended_s| ended_s < 600.0)
+}
+
+/// No node lives for over 30 s, and reading takes 150 s.
+#[test]
+fn a_job_ends_although_its_two_nodes_keep_being_killed_in_turn() {
+    let scenario = among_kills(reading_for(Duration::from_secs(150), p90(), &[]));
     (0..3).into_par_iter().for_each(|seed| {
         let report = run(&Scenario { seed, ..scenario.clone() });
-        let has_ended = report
-            .times_s(&pattern!(UserTold(Committed)))
-            .first()
-            .is_some_and(|&at_s| at_s < 600.0);
-        assert_run(seed, &scenario, &report, has_ended && never_fails(&report));
+        assert_run(seed, &scenario, &report, has_ended_among_kills(&report));
     });
 }
 

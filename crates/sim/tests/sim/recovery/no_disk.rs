@@ -16,3 +16,19 @@ fn owners_with_room_only_for_pruned_tiles_take_one_pass_unless_their_bounds_miss
         report.reads > 3 * 8760 && never_fails(report)
     });
 }
+
+/// A known issue: the attempt keeps the sizes that it chose for a disk (journal 3206).
+#[test]
+#[should_panic(expected = "the full disk cost")]
+fn a_full_disk_costs_about_as_many_reads_as_no_disk() {
+    let reduce = Some(Reduction::quantile([0.1, 0.5, 0.9]));
+    let workload = Workload { hours: 8000, tile: (3, 3), ..Workload::of(reduce) };
+    let trigger = (FaultPhase::Opening, 0);
+    let fill = fault(FaultTarget::All, FaultKind::FillDisk, trigger, Fault::FOR_GOOD.as_secs());
+    let full = Scenario { nodes: 1, ..scenario(workload, &[fill]) }.with_spare_memory(8 * MIB);
+    let capacity = Capacity { scratch_bytes: 0, ..full.capacity };
+    let none = run(&Scenario { faults: Vec::new(), capacity, ..full.clone() });
+    let full = run(&full);
+    assert_eq!((full.violation, none.violation), (None, None));
+    assert!(full.reads <= 3 * none.reads, "the full disk cost {} reads", full.reads);
+}

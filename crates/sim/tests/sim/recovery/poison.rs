@@ -69,10 +69,11 @@ fn an_input_that_kills_leaders_and_coordinators_by_turns_fails_the_job() {
         slow_cluster((3, 64 * MIB, 300 * KIB), (1, 10), &three_nodes, &starts[0]),
         cancelling(2978, slow_cluster((2, 64 * MIB, 300 * KIB), (1, 1), &two_nodes, &starts[1])),
     ] {
-        let killed_a_coordinator = |report: &RunReport| {
+        let killed_both = |report: &RunReport| {
             report.has(&pattern!(Engine(RetryCharged { cause: RetryCause::CoordinatorLost, .. })))
+                && report.has(&pattern!(Engine(RetryCharged { cause: RetryCause::LeaderLost, .. })))
         };
-        check_when(&scenario, killed_a_coordinator, |report| {
+        check_when(&scenario, killed_both, |report| {
             report.times_s(&pattern!(UserTold(Failed)))[0] < 300.0
         });
     }

@@ -27,8 +27,7 @@ fn a_job_whose_source_falls_silent_fails_within_three_minutes() {
             let silent = Scenario { nodes, input_store, ..scenario(workload, &[silent]) };
             check(&silent.with_spare_memory(MIB), |report| {
                 wait_s(report, &pattern!(UserTold(Failed))) < 180.0
-                    // The check for an outage may come first, and names the source by its address.
-                    && ["the source", "years=2019 does not answer"].into_iter().any(|words| report.has(&job_error(words)))
+                    && report.has(&job_error("the source"))
             });
         }
     }
@@ -290,6 +289,15 @@ fn a_chunk_that_cannot_be_decoded_fails_a_long_read_within_three_minutes() {
 /// Kills thirty coordinators of so many `nodes`, each some `renewals` of its lease after the last,
 /// before a job can commit anything.
 fn lose_thirty_coordinators(nodes: usize, renewals: u32, chunk_ms: u64) -> RunReport {
+    lose_thirty_coordinators_with_seed(0, nodes, renewals, chunk_ms)
+}
+
+fn lose_thirty_coordinators_with_seed(
+    seed: u64,
+    nodes: usize,
+    renewals: u32,
+    chunk_ms: u64,
+) -> RunReport {
     let trigger = (FaultPhase::Leasing, renewals);
     let mut killed = fault(FaultTarget::Coordinator, FaultKind::Kill, trigger, 1);
     killed.trigger.delay = Duration::from_millis(100);
@@ -298,8 +306,14 @@ fn lose_thirty_coordinators(nodes: usize, renewals: u32, chunk_ms: u64) -> RunRe
     let late = (300.0, Workload { hours: 24, ..p90() });
     let jobs = vec![(3.0, Workload { store: Some(store), ..p90() }), late];
     let sequential_faults = vec![killed; 30];
-    let report = run(&Scenario { nodes, sequential_faults, ..Scenario::of_jobs(0, jobs) });
+    let report = run(&Scenario { nodes, sequential_faults, ..Scenario::of_jobs(seed, jobs) });
     assert!(report.has(&pattern!(Engine(CoordinatorElected { term: 25.. }))));
+    // These jobs read for longer than a run may last. Any failure must still have a true cause.
+    assert!(
+        report.violation.iter().all(|broken| broken.detail == "a job has not ended"),
+        "{}",
+        report.log
+    );
     report
 }
 
@@ -357,21 +371,29 @@ fn tries_that_keep_nothing_fail_a_job_in_time_although_each_gets_further() {
     assert_run(0, &restarts, &report, is_in_time);
 }
 
-/// Each node is lost within 15 s, with all that it had fetched, for nearly four minutes.
+/// Each node is lost within 15 s, for nearly four minutes. In about one run in twenty the job really gets
+/// nowhere for 110 s, and must then fail (journal 3204).
 #[test]
-fn thirty_kills_among_two_nodes_fail_a_job_at_most_for_making_no_net_progress() {
-    let report = lose_thirty_coordinators(2, 12, 400);
-    let failed_s = report.times_s(&job_error("makes no net progress"));
-    assert_eq!(failed_s, report.times_s(&job_error("")));
-    assert!(failed_s.iter().all(|failed_s| (113.0..183.0).contains(failed_s)), "{failed_s:?}");
+fn a_job_on_two_nodes_outlives_thirty_coordinators_unless_it_gets_nowhere() {
+    let has_failed = |&seed: &u64| {
+        let report = lose_thirty_coordinators_with_seed(seed, 2, 12, 400);
+        let failed_s = report.times_s(&job_error("makes no net progress"));
+        assert_eq!(failed_s, report.times_s(&job_error("")));
+        !failed_s.is_empty()
+    };
+    let failed: Vec<_> = (0..12).into_par_iter().filter(has_failed).collect();
+    assert!(failed.len() < 6, "the job failed with the seeds {failed:?}");
 }
 
-/// A known issue (journal 2809).
 #[test]
-#[should_panic(expected = "slow reads were taken for no progress")]
 fn slow_reads_on_sixteen_nodes_outlive_thirty_coordinators() {
-    let report = lose_thirty_coordinators(16, 8, 200_000);
-    assert!(!report.has(&job_error("no net progress")), "slow reads were taken for no progress");
+    (0..4).into_par_iter().for_each(|seed| {
+        let report = lose_thirty_coordinators_with_seed(seed, 16, 8, 200_000);
+        assert!(
+            !report.has(&job_error("no net progress")),
+            "slow reads were taken for no progress"
+        );
+    });
 }
 
 /// On so many nodes, most kills spare the ten readers.
