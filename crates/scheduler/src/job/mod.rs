@@ -408,8 +408,11 @@ impl Job {
         now: Instant,
         fits_no_node: bool,
     ) -> Option<Instant> {
-        if fits_no_node && !self.is_unschedulable() {
+        if fits_no_node {
+            // A probe that ends while the job waits may find its only large node sick (journal 3207).
             self.silence.avoid_none();
+        }
+        if fits_no_node && !self.is_unschedulable() {
             Event::JobAwaitsLargerNode { job: self.id().to_string() }.emit();
         }
         self.unschedulable_since = self.unschedulable_since.or(Some(now)).filter(|_| fits_no_node);

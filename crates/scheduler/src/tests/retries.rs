@@ -73,6 +73,15 @@ async fn time_is_given_back_only_for_a_node_that_fails_its_probe_and_only_once()
 }
 
 #[tokio::test]
+async fn a_job_that_fits_no_node_avoids_none_that_is_found_sick_meanwhile() {
+    let (mut job, now) = (job(1, "ada", 1, "2020..2020").await, Instant::now());
+    job.set_unschedulable(now, true);
+    job.on_nodes_probed(now, vec![NodeId(2)], true);
+    job.set_unschedulable(now, true);
+    assert!(!job.avoids(NodeId(2)));
+}
+
+#[tokio::test]
 async fn a_heartbeat_that_comes_late_does_not_bring_back_a_node_that_left() {
     let mut cluster = TestCluster::new(Queueing::Fair);
     cluster.lose(NodeId(1), Departure::Left);

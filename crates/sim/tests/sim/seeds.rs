@@ -270,6 +270,12 @@ fn a_poison_chunk_of_a_queued_job_does_not_fail_the_job_ahead() {
     ));
 }
 
+/// The only large node failed a probe after it had fallen silent, and was avoided when it came back (journal 3207).
+#[test]
+fn a_job_goes_back_to_its_only_large_node_although_that_has_failed_a_probe() {
+    assert_eq!(run(&Scenario::draw(200_005_440)).violation, None);
+}
+
 #[test]
 fn one_seed_gives_one_trace() {
     let traces = (0..24).map(|seed| {

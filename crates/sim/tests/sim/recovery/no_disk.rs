@@ -24,8 +24,8 @@ fn a_full_disk_costs_about_as_many_reads_as_no_disk() {
     let reduce = Some(Reduction::quantile([0.1, 0.5, 0.9]));
     let workload = Workload { hours: 8000, tile: (3, 3), ..Workload::of(reduce) };
     let trigger = (FaultPhase::Opening, 0);
-    let fill = fault(FaultTarget::All, FaultKind::FillDisk, trigger, Fault::FOR_GOOD.as_secs());
-    let full = Scenario { nodes: 1, ..scenario(workload, &[fill]) }.with_spare_memory(8 * MIB);
+    let no_space = fault(FaultTarget::All, FaultKind::FillDisk, trigger, Fault::FOR_GOOD.as_secs());
+    let full = Scenario { nodes: 1, ..scenario(workload, &[no_space]) }.with_spare_memory(8 * MIB);
     let capacity = Capacity { scratch_bytes: 0, ..full.capacity };
     let none = run(&Scenario { faults: Vec::new(), capacity, ..full.clone() });
     let full = run(&full);
