@@ -223,3 +223,9 @@ def test_a_coordinate_that_only_the_first_part_has_hides_no_difference_in_anothe
     both.run("a = past.tas[:2].assign_coords(area=1.0, run=('time', [1, 2]))")
     both.run("b = past.tas[:2].assign_coords(run=('time', [3, 4]))")
     assert both.ours("lib.concat([a, b], 'member')").run.values.tolist() == [[1, 2], [3, 4]]
+
+
+def test_neighbouring_dates_may_be_three_centuries_apart():
+    parts = [xr.DataArray([1.0], {"time": np.array([year], "M8[ns]")}) for year in ("1700", "2200")]
+    found = gridshift.concat([*map(gridshift.source, parts)], "time").compute()
+    xr.testing.assert_equal(found, xr.concat(parts, "time"))

@@ -186,6 +186,14 @@ def test_a_coordinate_outlasts_the_conflict_within_another_variable_or_part(both
     assert both.ours(f"{code}.max('lat')").z.equals(eval(f"{code}.max('lat')", both.eager).z)
 
 
+def test_grouped_arithmetic_repeats_a_scalar_that_a_conflict_had_removed(both):
+    both.run("a, b = t.assign_coords(z=2), t.assign_coords(z=10)")
+    both.run("lost = (b.groupby('time.year').min() - a.groupby('time.year')).to_dataset(name='u')")
+    both.run("lost = lib.concat([lost, lost], 'member')")
+    code = "a.groupby('time.day').count() - lost.groupby('time.day')"
+    assert both.ours(code).z.variable.equals(eval(code, both.eager).z.variable)
+
+
 def test_the_name_of_a_coordinate_that_a_conflict_has_removed_is_free(both):
     both.assert_same("(t[1] - t[0]).assign_coords(z=2).rename(z='time')")
 

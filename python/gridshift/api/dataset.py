@@ -16,6 +16,7 @@ from collections.abc import (
     Mapping,
     Sequence,
 )
+from dataclasses import replace
 from types import MappingProxyType
 from typing import (
     Any,
@@ -167,6 +168,12 @@ class Lazy(
         operands = [
             joins.without_lost_coordinates(operand, operands)._meeting(*operands)
             if isinstance(operand, Lazy) and operand._source
+            else operand
+            for operand in operands
+        ]
+        operands = [
+            replace(operand, _array=joins.without_lost_coordinates(operand._array, operands))
+            if isinstance(operand, GroupBy)
             else operand
             for operand in operands
         ]

@@ -26,6 +26,8 @@ if TYPE_CHECKING:  # `--regrid` starts without xarray (journal 2021).
 
 LITERAL_NAME = "values"
 """What the engine calls the array of a literal."""
+_MAX_NANOSECOND_SPAN = np.timedelta64(100_000, "D")
+"""xarray subtracts dates in their own type, which for nanoseconds overflows after 292 years."""
 _MAX_ELEMENTS = 1 << 21
 _MAX_TEXT_BYTES = 5 << 20
 _MAX_SENT_BYTES = 128 << 10
@@ -187,6 +189,10 @@ def _encoded(name: Hashable, coordinate: AnyVariable) -> tuple[np.ndarray, dict[
     import xarray as xr
 
     values = coordinate.values
+    if values.dtype == "M8[ns]" and values.size:
+        coarse = values.astype("M8[us]")
+        is_wide = np.fmax.reduce(coarse, None) - np.fmin.reduce(coarse, None) > _MAX_NANOSECOND_SPAN
+        values = coarse if is_wide and not (coarse < values).any() else values
     encoded = xr.Variable(coordinate.dims, values)
     if values.dtype.kind == "m":
         # The engine knows durations only as the numbers that are stored.
