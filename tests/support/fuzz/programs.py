@@ -88,6 +88,8 @@ def in_padded_blocks(code, fine, scope):
 
     is_array = isinstance(fine.x, xr.DataArray)
     floats = widened(fine.x) if is_array else fine.x.map(widened, keep_attrs=True)
+    short = {name: own.variable for name, own in floats.coords.items() if own.dtype == "uint16"}
+    floats = floats.assign_coords({name: own.astype("int32") for name, own in short.items()})
     x, trimmed = (
         eval(code, scope | {fine.name: floats}),
         eval(code.replace("'pad'", "'trim'"), scope),
