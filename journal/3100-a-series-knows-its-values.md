@@ -20,7 +20,7 @@ Two baselines are equal if the values that they were made of are, whatever their
 | **Digests of days, by the client** | Chosen: `crates/formats/src/input_digests.rs`. |
 
 **Cost.** The client reads up to 256 MiB of each variable to record, and as much before and after the job to compare, nearest files first. After a rechunk it may read more, but no more than a job for that file would.
-A year of days adds about 15 kB to a file for each variable. A corrected earlier year must now be written again before another is added.
+A year of days adds about 21 kB to a file for each variable. A corrected earlier year must now be written again before another is added.
 
 Of a larger input, whole chunks are taken, evenly spread, with the first and the last steps among them. A source that equals the earlier one in all of those is that data set with a correction, which leaves an earlier file outdated as it does any result.
 A base period is never judged by a part. If it is larger and its tiles have changed, it is refused, and `series=` settles that.

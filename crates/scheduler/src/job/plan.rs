@@ -12,7 +12,7 @@ use gridshift_shuffle::{StageArrays, Task, TaskPlan, Upstream};
 use gridshift_storage::{Claim, Location, StoreId, StoreProvider};
 
 /// Covers the encoded plan in a job's record. A job with another version fails.
-pub const PLAN_FORMAT: u32 = 33;
+pub const PLAN_FORMAT: u32 = 34;
 
 /// The coordinator's memory for any open job (journal 025).
 const JOB_BYTES: u64 = 12 << 10;
