@@ -4,6 +4,10 @@
 
 | Seed | How it showed | Cause and fix | Test |
 |---|---|---|---|
+| 610000 | The extremes of grouped windows of booleans added up to true, where xarray has 2. | xarray pads windows with NaN, which makes numbers of them. They now count as after an empty period ([667](667-booleans-with-an-empty-period.md)). | `test_the_extremes_of_grouped_windows_of_booleans_add_as_numbers` |
+| 610024 | `flags.round() // 0.1` was 9, where NumPy has 10. | Rounded booleans were float32, and are now NumPy's float16. | `test_rounded_booleans_have_numpys_precision` |
+| 610002 | A NetCDF file named bounds that it lacked. | Joining variables with different times had dropped them, and the attribute came back with the stored labels. It is removed. | `test_a_netcdf_file_names_no_bounds_that_a_join_has_dropped` |
+| 600045 | A grouped `fillna` of one group made a scalar of a key that the array has along time. | Only a new key becomes one. | `test_a_key_that_the_array_has_stays_along_time_when_its_only_group_is_filled` |
 | 530002 | `differentiate` of unsigned or narrow integers failed the job. | The differences were taken in their type. They are floats, as in NumPy. | `test_a_slope_need_not_fit_the_type_of_its_integers` |
 | 520000 | A variable that was renamed to a former coordinate's name became a coordinate. | The bounds still listed that name. The writer takes it out. | `test_a_variable_with_the_name_of_a_former_coordinate_is_no_coordinate` |
 | 520011 | A Dataset or a concatenation lost a coordinate in a later reduction. | As in [2376](2376-coordinate-of-a-third-operand.md), but the conflict lay within another variable or part. The same fix applies there. | `test_a_coordinate_outlasts_the_conflict_within_another_variable_or_part` |

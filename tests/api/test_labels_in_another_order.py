@@ -355,3 +355,29 @@ def test_two_spellings_of_a_quotient_are_combined(both, units, same, other):
     both.assert_same(code.format(units, same))
     with pytest.raises(RequestRefused, match="different units"):
         both.ours(code.format(units, other))
+
+
+def test_the_extremes_of_grouped_windows_of_booleans_add_as_numbers(both):
+    both.run("windows = (t > 0).rolling(time=1).construct('w').groupby('time.day')")
+    both.run("wet = windows.max(['time', 'w'])")
+    for code in ("wet + wet", "wet - wet"):
+        both.assert_same(code, f"({code}).astype(float)")
+
+
+def test_a_key_that_the_array_has_stays_along_time_when_its_only_group_is_filled(both):
+    both.run(
+        "months = (t.groupby('time.month') - t.groupby('time.month').min()).groupby('time.month')"
+    )
+    code = "months.fillna(months.max())"
+    xr.testing.assert_allclose(both.ours(code), eval(code, both.eager))
+
+
+def test_a_netcdf_file_names_no_bounds_that_a_join_has_dropped(tmp_path):
+    days = np.arange(4)
+    time = ("time", days, {"units": "days since 2001-01-01", "bounds": "edges"})
+    edges = (("time", "two"), np.c_[days, days + 1])
+    xr.Dataset({"x": ("time", days * 1.0), "edges": edges}, {"time": time}).to_zarr(tmp_path / "in")
+    x = gridshift.source(tmp_path / "in").x
+    gridshift.Dataset({"u": x[::2], "w": x}).to_netcdf(tmp_path / "out.nc")
+    stored = xr.load_dataset(tmp_path / "out.nc", decode_cf=False)
+    assert ("bounds" in stored.time.attrs) == ("edges" in stored)

@@ -109,3 +109,9 @@ def test_long_series_have_few_tiles():
 def test_a_slope_need_not_fit_the_type_of_its_integers(dtype):
     x = xr.DataArray(np.array([127, 0, 100, -100]).astype(dtype), {"x": [0, 1, 2, 3]})
     xr.testing.assert_equal(gridshift.source(x).differentiate("x").compute(), x.differentiate("x"))
+
+
+def test_rounded_booleans_have_numpys_precision():
+    x = xr.DataArray([1.0, -1.0], dims="x")
+    found = ((gridshift.source(x) > 0).round() // 0.1).compute()
+    np.testing.assert_array_equal(found, (x > 0).round() // 0.1)

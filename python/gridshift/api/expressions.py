@@ -113,10 +113,10 @@ def _is_boolean(operand: Any) -> bool:
 
 
 def _has_promoting_gaps(operand: Any) -> bool:
-    """Whether `operand` has its type from the extremes of booleans or bytes with an empty period.
+    """Whether `operand` has its type from the extremes of booleans or bytes that xarray pads.
 
-    Those are floats in xarray, so two booleans add up to 2 (journal 667), and the root of a byte is
-    not taken in float16.
+    It does for an empty period, and for windows. Those are floats there, so two booleans add up to
+    2 (journal 667), and the root of a byte is not taken in float16.
     """
     return isinstance(operand, Variable) and any(
         _picks_whole_numbers_with_gaps(operand.source, node)
@@ -144,7 +144,8 @@ def _picks_whole_numbers_with_gaps(source: str, aggregate: Node) -> bool:
         with contextlib.suppress(RequestRefused):  # The request itself will say why.
             # A sum of booleans has a mask only if it needs one.
             is_whole = "int" in stored(aggregate)["data_type"]
-            return is_whole and "_FillValue" in stored(total)["attributes"]
+            is_padded = "window" in aggregate.fields["grouping"]
+            return is_whole and (is_padded or "_FillValue" in stored(total)["attributes"])
     return False
 
 

@@ -328,6 +328,7 @@ class GroupBy(Resample, Elementwise):
         if (
             key != self._dim
             and key in filled.coords
+            and not (key in self._array.coords and self._array.coords[key].ndim)
             and len({*filled.coords[key].values.flat}) == 1
         ):
             # xarray concatenates the groups, which leaves the key of only one a scalar.

@@ -120,8 +120,8 @@ class Shorthands(Combining, Groupable):
 
         def rounded(name: str, variable: Variable) -> Variable:
             is_float = (dtype := templates[name].dtype).kind == "f"
-            if dtype.kind == "b":  # NumPy makes floats of them.
-                return call("float32", [variable])
+            if dtype.kind == "b":  # NumPy makes float16 of them.
+                return call("rint", [variable])
             if not is_float and decimals >= 0:  # A saved plan may meet floats, which have no `~`.
                 return variable.requiring(call("invert", [variable]))
             result = call(back, [call("rint", [call(there, [variable, scale])]), scale])

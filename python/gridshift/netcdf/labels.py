@@ -95,15 +95,16 @@ def as_stored(shaped: xr.Dataset, groups: Iterable[xr.Dataset]) -> xr.Dataset:
 def _without_padded_dates(dataset: xr.Dataset) -> xr.Dataset:
     """Drops the dates, such as bounds, that a join has padded and that cftime decodes.
 
-    It would read the padding as the epoch.
+    It would read the padding as the epoch. No coordinate names bounds that are gone.
     """
     for name, dates in dataset.variables.items():
         is_padded = dates.chunks is None and holds_dates(dates) and np.isnan(dates.values).any()
         if is_padded and decoded(dates).dtype == object:
-            dataset = dataset.drop_vars([name]).copy()
-            for variable in dataset.variables.values():
-                if variable.attrs.get("bounds") == name:
-                    del variable.attrs["bounds"]
+            dataset = dataset.drop_vars([name])
+    dataset = dataset.copy()
+    for variable in dataset.variables.values():
+        if str(variable.attrs.get("bounds")) not in dataset.variables:
+            variable.attrs.pop("bounds", None)
     return dataset
 
 
