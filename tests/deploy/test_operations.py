@@ -348,3 +348,11 @@ def test_a_node_that_stalls_through_a_down_without_a_coordinator_leaves(new_clus
     wait_until(lambda: stalled.poll() is not None, "the woken node to leave")
     assert stalled.returncode == 0
     nodes.add(1)
+
+
+def test_a_copy_is_refused_after_its_original_has_changed_coordinators(tmp_path, new_cluster):
+    nodes = new_cluster(1)
+    copy = shutil.copytree(nodes.location, tmp_path / "copy", ignore=shutil.ignore_patterns("*#*"))
+    nodes.kill()
+    nodes.add(1)
+    assert "a copy" in gridshift("cancel", copy, "0123456789abcdef", status=None)["error"]

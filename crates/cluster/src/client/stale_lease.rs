@@ -31,7 +31,13 @@ impl Client {
         {
             return Ok(());
         }
-        let status = ClientRequest::Status.call(&*self.host, &holder.address, CLIENT_RPC_TIMEOUT);
+        // The original may have another coordinator by now. Only one with these keys answers.
+        let current = match Self::on(self.host.clone(), &theirs) {
+            Ok(original) => original.held_lease().await.map(|lease| lease.holder),
+            Err(_) => None,
+        };
+        let address = current.unwrap_or(holder).address;
+        let status = ClientRequest::Status.call(&*self.host, &address, CLIENT_RPC_TIMEOUT);
         if !matches!(status.await, Ok(Some(_))) || !self.is_deserted().await? {
             return Ok(());
         }
