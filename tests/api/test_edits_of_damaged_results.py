@@ -54,6 +54,24 @@ def test_a_lost_chunk_is_named_until_a_region_replaces_all_of_it(edit, path):
     xr.testing.assert_equal(gs.open(path), DATA)
 
 
+def test_a_region_mends_a_result_that_was_never_edited(edit, path):
+    (path / "t2m/c/1/0/0").unlink()
+    with pytest.raises(gs.RequestRefused, match="t2m/c/1/0/0 is lost"):
+        edit(11, 12, region="auto")
+    edit(10, 14, region="auto")
+    gridshift("verify", path)
+    xr.testing.assert_equal(gs.open(path), DATA.isel(time=slice(14)))
+
+
+def test_a_region_mends_a_damaged_chunk_of_an_array_with_a_valid_range(path, tmp_path, cluster):
+    ranged = DATA.assign(t2m=DATA.t2m.assign_attrs(valid_range=[100.0, 400.0]))
+    source = gs.source(write(ranged, tmp_path / "in.zarr", {"time": 10}))
+    ranged.to_zarr(path, encoding={"t2m": {"chunks": (10, 3, 4)}})
+    (path / "t2m/c/1/0/0").write_bytes(b"junk")
+    (source.t2m[10:20] + 1).to_zarr(path, region="auto", cluster=cluster.location)
+    xr.testing.assert_equal(xr.open_zarr(path).t2m[10:20], DATA.t2m[10:20] + 1)
+
+
 def test_an_edit_elsewhere_does_not_adopt_what_xarray_has_appended(edit, path):
     DATA.t2m.isel(time=slice(14, 30)).to_zarr(path, append_dim="time")
     with pytest.warns(UserWarning, match="ordinary Zarr store"):

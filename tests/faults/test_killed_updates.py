@@ -76,6 +76,22 @@ def test_a_killed_update_is_finished_and_its_late_request_is_harmless(s3, archiv
     assert gridshift("verify", url, env=s3.env)["complete"]
 
 
+def test_a_killed_update_is_finished_although_its_rerun_is_refused(s3, archive, tmp_path):
+    gridshift("run", archive.path, url := f"{s3.bucket()}/out", *UPDATE, env=s3.env)
+    archive.correct(0, 1200, by=100)
+    new = fresh(archive, tmp_path)
+    with Gate(s3, completion_of("t2m/c/0/"), 1) as gate:
+        gate.kill_sender("run", archive.path, url, *UPDATE)
+    shorter = weather(2000).isel(time=slice(400, 1200))
+    shorter.to_zarr(archive.path, mode="w")
+
+    refused = gridshift("run", archive.path, url, *UPDATE, env=s3.env, status=2)
+
+    assert "would lose data" in refused["error"]
+    assert visible(s3.path(url)) == new
+    assert gridshift("verify", url, env=s3.env)["complete"]
+
+
 def test_a_late_record_of_uploads_forbids_no_later_update(s3, archive, tmp_path):
     def update(correction, env=s3.env):
         archive.correct(0, 1200, by=correction)

@@ -300,3 +300,16 @@ def test_the_folder_is_opened_before_the_head_so_that_nfs_looks_again(dest, tmp_
     gridshift("snapshot", dest, wrapper=strace)
     before_head, _ = (tmp_path / "calls").read_text().split(f"{dest}/repo", 1)
     assert f'<{dest}>, ".", O_RDONLY' in before_head
+
+
+def test_a_title_that_is_amended_into_a_run_is_kept(cluster, source, dest):
+    for title in ("first", "second"):
+        session = repository(dest).writable_session("main")
+        zarr.open_group(session.store).attrs["title"] = title
+        session.amend("Monthly extremes")
+    gridshift("verify", dest)
+
+    cluster.run(source, dest, *MAX, "--update")
+
+    assert gs.open(dest).t2m.equals(MONTHS.max())
+    assert gs.open(dest).attrs["title"] == "second"

@@ -22,7 +22,7 @@ from gridshift.edit.opened import Opened, has_unequal_chunks
 from gridshift.edit.patch import DOCUMENTS, Patch, read_document
 from gridshift.edit.placement import Placement
 from gridshift.edit.region import check_follows
-from gridshift.errors import RequestRefused
+from gridshift.errors import GridshiftError, RequestRefused
 
 _MAX_BLOCK_BYTES = 128 << 20
 """A block has as many of the store's files as one file of the new data spans, up to this size."""
@@ -64,11 +64,19 @@ def splice(patch: Patch, placement: Placement, new: Opened, old: Opened) -> None
         if not (is_same and name not in new.paths and _take(patch, target, region, new)):
             # xarray leaves a source's valid range on what it derives, where it means nothing.
             coding = old.coding(name)
-            checks_range = coding.has_range_beyond(new.coding(name)) and coding.keeps_to_range(
-                Opened.any_store(patch.base).sample(name)
+            checks_range = coding.has_range_beyond(new.coding(name)) and not _exceeds_its_range(
+                patch, name, coding
             )
             patch.unread.update(_covered_keys(target, region))
             _write(target, region, new, coding, lossy_codecs(document), checks_range)
+
+
+def _exceeds_its_range(patch: Patch, name: str, coding: Coding) -> bool:
+    """Whether the stored array is seen to. A damaged or virtual chunk shows nothing."""
+    try:
+        return not coding.keeps_to_range(Opened.any_store(patch.base).sample(name))
+    except (GridshiftError, RuntimeError, ValueError):
+        return False
 
 
 def _grown(patch: Patch, name: str, ends: list[int]) -> tuple[zarr.Array[Any], dict[str, Any]]:

@@ -4,13 +4,16 @@
 //! snapshot that stays keeps the ids of its expired ancestors. So each run leaves a copy of its snapshot
 //! among the bookkeeping, under that id.
 
-use std::{collections::BTreeSet, pin::pin};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    pin::pin,
+};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use gridshift_storage::{BOOKKEEPING, Result};
 use icechunk_format::{
-    SnapshotId, format_constants::FileTypeBin, serializers::deserialize_snapshot,
-    snapshot::Snapshot,
+    REPO_INFO_FILE_PATH as HEAD, SnapshotId, format_constants::FileTypeBin, repo_info::UpdateType,
+    serializers::deserialize_snapshot, snapshot::Snapshot,
 };
 
 use super::{
@@ -39,11 +42,19 @@ impl Repository<'_> {
 
     /// `None` if no job has committed to the main branch, or nothing is left of its snapshot.
     pub(super) async fn last_run(self, tip: &Tip) -> Result<Option<LastRun>> {
+        let mut amended = self.amendments(tip)?;
         for snapshot in &tip.history {
             if let Some(Origin::Run(run)) = Origin::of(&snapshot.metadata) {
                 let id = &snapshot.id;
                 let tree = if id == tip.id() { tip.tree.clone() } else { self.tree(id).await? };
                 return Ok(Some(LastRun { run, tree }));
+            }
+            let mut id = snapshot.id.clone();
+            while let Some(replaced) = amended.remove(&id) {
+                if let Some(run) = self.run_in(record_key(COPIES, replaced.0)).await? {
+                    return Ok(Some(run));
+                }
+                id = replaced;
             }
         }
         let expired = tip.history.iter().flat_map(|own| own.pruned_ancestor_tx_logs.iter().rev());
@@ -56,6 +67,21 @@ impl Repository<'_> {
             }
         }
         Ok(None)
+    }
+
+    /// For each snapshot that a recent `amend` has made, the one that it has replaced.
+    fn amendments(self, tip: &Tip) -> Result<BTreeMap<SnapshotId, SnapshotId>> {
+        self.interpret(HEAD, || {
+            let mut replaced = BTreeMap::new();
+            for update in tip.info.latest_updates()? {
+                if let UpdateType::CommitAmendedUpdate { previous_snap_id, new_snap_id, .. } =
+                    update?.0
+                {
+                    replaced.insert(new_snap_id, previous_snap_id);
+                }
+            }
+            Ok(replaced)
+        })
     }
 
     /// What the last run of the main branch was computed from. Gridshift 0.7.0 did not keep that.

@@ -121,6 +121,18 @@ impl Destination {
         Ok(self.check_is_not_edited(id).await.map(|()| claim)?)
     }
 
+    /// Installs an update that has committed, if there is one, and returns whether there was.
+    pub async fn finish_committed_update(&self, format: &dyn MetadataFormat) -> Result<bool> {
+        let Some(record) = self.claim_record().await? else { return Ok(false) };
+        let id = self.usable(record)?.id;
+        self.check_is_not_edited(id).await?;
+        let history = self.history(id).await?;
+        let Some(incoming) = history.incoming.filter(|&own| own != history.current) else {
+            return Ok(false);
+        };
+        Box::pin(self.install(incoming, None, format)).await.map(|()| true)
+    }
+
     /// Writes the records of the revision of `claim`, unless an earlier call for the same job has.
     pub(super) async fn begin_revision(
         &self,

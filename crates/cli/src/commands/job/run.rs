@@ -194,7 +194,14 @@ impl Runner {
 
     /// Runs an update, and a few more while the source changes under them. Each keeps what still holds.
     async fn update(&self, submission: Submission) -> Result<ExitState> {
-        let mut status = self.run(submission.clone(), Vec::new()).await?;
+        let first = self.run(submission.clone(), Vec::new()).await;
+        if first
+            .as_ref()
+            .is_err_and(|error| failure_of(error, "").kind == FailureKind::DestConflict)
+        {
+            self.finish_earlier_update(&submission.dest).await;
+        }
+        let mut status = first?;
         for _ in 0..MAX_FURTHER_UPDATES {
             let kind = status.failure.as_ref().map(|failure| failure.kind);
             if kind != Some(FailureKind::SourceChanged) || self.stop.is_cancelled() {
@@ -205,6 +212,24 @@ impl Runner {
             status = self.run(submission.clone(), Vec::new()).await?;
         }
         Ok(conclude(&status, self.output))
+    }
+
+    /// An update that was killed in its last step needs no source, so a refusal must not leave it half installed.
+    async fn finish_earlier_update(&self, dest: &Location) {
+        let finishing = async {
+            let format = gridshift_formats::metadata_format();
+            anyhow::Ok(Box::pin(destination(dest)?.finish_committed_update(format)).await?)
+        };
+        // A holder of a token may have no access to DEST. That cluster finishes its own updates.
+        if self
+            .args
+            .client
+            .token()
+            .is_ok_and(|token| token.is_none() || self.args.cluster.is_none())
+            && unless_stopped(&self.stop, finishing).await.unwrap_or(false)
+        {
+            self.output.note("an earlier update, which was interrupted, is now finished");
+        }
     }
 
     async fn overwrite(&self, submission: Submission) -> Result<ExitState> {

@@ -162,6 +162,10 @@ impl Destination {
                 return outcome;
             };
             // Another program may have rewritten a chunk, or as it appended, have removed an empty one.
+            // Once nothing waits to be published, a lost file concerns only the edits that need it.
+            if self.list_staging(committed.slot, &committed.manifest).await?.0.is_empty() {
+                return Ok(());
+            }
             let files = committed.manifest.files.iter().filter(|file| !file.is_intermediate());
             match self.first_absent(files.map(|file| &file.key).collect()).await? {
                 Some(key) if !self.has_foreign_document(revision, format).await? => {
