@@ -11,16 +11,11 @@
 | T14, the leak test | **Same limit,** in a process of its own. Its counter is per thread, so other tests' threads disturbed it. Which object passed between them is reasoned, not traced ([1460](1460-the-memory-test-needs-its-own-process.md)). |
 | T15, a slow network | **Not weaker.** Slower links put more pressure on the budgets that it tests. The share of 0.06 only shows that the links were used. It and the wait that must be seen still depend on timing. |
 | T16, a busy store | **Unchanged.** The idle time was found, and the least share of eight seeds became 0.958 ([1942](1942-first-batches-and-the-stores-idle-time.md)). Time is simulated, so load cannot change the verdict. |
-| T17, proof that a fault struck | `many_unreachable_leaders_fail_no_job` is as strict: such a leader is no longer charged, and `LeaderFailed` is emitted in the same place. **The other two are still weaker,** see below. |
+| T17, proof that a fault struck | `many_unreachable_leaders_fail_no_job` is as strict: such a leader is no longer charged, and `LeaderFailed` is emitted in the same place. The other two were weaker. One now has a control without spare memory, and the other again demands a lost leader. |
 | T18, lost coordinators | **Restored.** A second case gains before the first loss. It passed 20 of 20 runs of 62ac4c49 on a busy machine, where the job failed 116 to 137 s after the gain. Its floor is the deadline less one loss's 15 s. The promised three minutes are held only in simulated time, by `silence.rs`. |
 | T22, GRIB rules | **Stricter.** 85% must be compared, for 50%; 140 of 151 are. A field that Gridshift leaves out must have a statistical process that it does not read. |
 | T22, a long series | **Stricter.** Tiles were compared as lists, so only their first side counted. Now all sides and their number do. The 46 files are one for each commit, by design ([1421](1421-commit-tile-and-file-chosen-by-bytes.md)). |
 | T22, the rest | The wait for 200 files is mended. The trace's loose assertion is only a control: the owner's events are compared in her file, and the other user's page must be blank. Fixed property cases give one verdict, and `make search` draws new ones. |
-
-## What T17 needs
-
-- `damaged_or_unwritten_blocks_are_read_again` takes a costly recovery as proof of a full disk. It needs the control `check(&losing_an_owner(rechunk()).with_spare_memory(0), is_cheap)`.
-- `an_input_that_kills_leaders_and_coordinators_by_turns_fails_the_job` must again see `RetryCause::LeaderLost` in one run, with a further scenario if these two no longer reach it.
 
 ## The first table of [2081](2081-weakened-tests-made-strict-again.md)
 
