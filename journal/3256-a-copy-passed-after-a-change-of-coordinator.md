@@ -6,6 +6,6 @@
 
 **Cause.** The check asked only the node that the copied lease names.
 
-**Fix.** It asks the node that the original's own lease names, if that folder can be read. A copy that was made while the cluster was down is a backup to restore, and is not refused.
+**Fix.** It asks the node that the original's own lease names, if that folder can be read. A copy that was made after `down` is a backup to restore, and is not refused. One that was made after a kill has the same bytes as a running cluster's, so it is refused while the original runs (n54).
 
 **Test.** `test_a_copy_is_refused_after_its_original_has_changed_coordinators`.

@@ -43,7 +43,7 @@ impl Client {
         }
         let problem = format!(
             "{ours} is a copy of {theirs}, on which its nodes run\n  \
-             Nothing was done. Give that folder instead."
+             Nothing was done. Give that folder instead, or shut its nodes down first."
         );
         Err(Error::refused(FailureKind::InvalidRequest, problem))
     }
