@@ -276,6 +276,12 @@ fn a_job_goes_back_to_its_only_large_node_although_that_has_failed_a_probe() {
     assert_eq!(run(&Scenario::draw(200_005_440)).violation, None);
 }
 
+/// Two owners were behind, and left the reading to the third, which had a backlog (journal 3208).
+#[test]
+fn some_member_reads_although_each_has_a_reason_to_rest() {
+    assert_eq!(run(&Scenario::draw(200_005_631)).violation, None);
+}
+
 #[test]
 fn one_seed_gives_one_trace() {
     let traces = (0..24).map(|seed| {

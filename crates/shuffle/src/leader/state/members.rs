@@ -76,6 +76,8 @@ pub(super) struct MemberState {
     unreachable_owners: BTreeMap<NodeId, Instant>,
     /// At the member's last report: how many batches were assigned to readers and had not reached it.
     pub lag: Option<f64>,
+    /// Whether that lag kept the member from reading when it last asked.
+    pub has_backlog: bool,
 }
 
 /// Which of a late member's batches others repeat.
@@ -193,6 +195,7 @@ impl Members {
                 read_delay: Delay::default(),
                 unreachable_owners: BTreeMap::new(),
                 lag: None,
+                has_backlog: false,
             })
         }));
         self.positions = gang.iter().enumerate().map(|(at, peer)| (peer.id, at)).collect();

@@ -63,10 +63,11 @@ impl Leader {
             return Vec::new();
         }
         self.round.idle_since = now;
-        if self.has_backlog(node) {
+        let has_backlog = self.has_backlog(node);
+        self.members.get_mut(node).into_iter().for_each(|member| member.has_backlog = has_backlog);
+        let Some(member) = self.members.get(node).filter(|_| !has_backlog) else {
             return Vec::new();
-        }
-        let Some(member) = self.members.get(node) else { return Vec::new() };
+        };
         let due = self.batches_due(member);
         let wanted = member.report.as_ref().map_or(0, |report| report.wants_reads as usize);
         // All readers together ask for about half of this, so the batches keep roughly their order.

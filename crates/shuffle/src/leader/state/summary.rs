@@ -11,7 +11,8 @@ pub(super) struct GangSummary {
     pub active: usize,
     /// The cores of the active members.
     pub cores: u32,
-    /// Whether some member may read, and is not behind as an owner.
+    /// Whether some member may read, and neither is behind as an owner nor has a backlog. Without one,
+    /// those that are behind must read, or nobody would (journal 3208).
     pub has_punctual_reader: bool,
     /// Whether some member has batches, and its reads have not stalled.
     pub is_fetching: bool,
@@ -42,7 +43,7 @@ impl GangSummary {
         Self {
             active: members.active().count(),
             cores,
-            has_punctual_reader: readers().any(|member| !member.pace.was_behind),
+            has_punctual_reader: readers().any(|member| !member.pace.was_behind && !member.has_backlog),
             is_fetching: members.active().any(MemberState::is_fetching),
             mostly_waits_for_store: members.majority(|report| report.store_use.mostly_waits),
             max_lag,
