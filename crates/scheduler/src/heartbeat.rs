@@ -40,6 +40,8 @@ pub struct Heartbeat {
     pub is_draining: bool,
     /// The stores that answer other nodes, and not this one.
     pub silent_stores: BTreeSet<StoreId>,
+    /// The term of the coordinator that the node means to report to.
+    pub term: u64,
 }
 
 /// An attempt that an earlier coordinator assigned to a node.

@@ -269,8 +269,9 @@ impl Scheduler {
 
     /// Takes in a node's report, and returns what the node is to do.
     pub fn on_heartbeat(&mut self, now: Instant, heartbeat: Heartbeat) -> CoordinatorCommand {
-        let Heartbeat { node, mut status, inherited, is_leaving, is_draining, silent_stores } =
-            heartbeat;
+        let Heartbeat {
+            node, mut status, inherited, is_leaving, is_draining, silent_stores, ..
+        } = heartbeat;
         let (id, capacity) = (node.peer.id, status.capacity);
         if is_leaving {
             self.on_node_lost(now, id, Departure::Left);

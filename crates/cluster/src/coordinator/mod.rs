@@ -185,9 +185,13 @@ impl Coordinator {
         scope.within(std::future::pending::<()>()).await;
     }
 
-    /// Takes in a node's report, and answers it.
-    pub async fn on_heartbeat(&self, heartbeat: Heartbeat) -> HeartbeatResponse {
+    /// Takes in a node's report, and answers it. `None` if it was meant for an earlier coordinator at this
+    /// address, and so does not list the work that the node has inherited (journal 3209).
+    pub async fn on_heartbeat(&self, heartbeat: Heartbeat) -> Option<HeartbeatResponse> {
         let CoordinatorContext { lease, scheduler, timeouts, .. } = &*self.context;
+        if heartbeat.term != lease.term() && !heartbeat.is_leaving {
+            return None;
+        }
         timeout(timeouts.coordinator_startup_wait(), scheduler.ready()).await.ok();
         let (id, was_busy) = (heartbeat.node.peer.id, !heartbeat.status.attempts.is_empty());
         let response = scheduler.update(|scheduler, now| {
@@ -198,7 +202,7 @@ impl Coordinator {
         });
         let (command, extra_interval) =
             response.unwrap_or((CoordinatorCommand::Continue, Duration::ZERO));
-        HeartbeatResponse { command, extra_interval, is_lease_overdue: lease.is_overdue() }
+        Some(HeartbeatResponse { command, extra_interval, is_lease_overdue: lease.is_overdue() })
     }
 
     /// A page of a running attempt.

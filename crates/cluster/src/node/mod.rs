@@ -346,6 +346,7 @@ impl Node {
             is_leaving: false,
             is_draining: self.is_draining.load(Relaxed),
             silent_stores: self.silent_stores.report(),
+            term: lease.term,
         }
     }
 }
@@ -377,9 +378,7 @@ impl Service for Node {
             return Bytes::new();
         }
         if let Some(heartbeat) = Heartbeat::decode_request(&request) {
-            Heartbeat::encode_response(
-                &async { Some(coordinator?.on_heartbeat(heartbeat).await) }.await,
-            )
+            Heartbeat::encode_response(&async { coordinator?.on_heartbeat(heartbeat).await }.await)
         } else if let Some(PollCoordinator(node)) = PollCoordinator::decode_request(&request) {
             PollCoordinator::encode_response(&async { coordinator?.long_poll(node).await }.await)
         } else if let Some(page) = FetchAttempt::decode_request(&request) {

@@ -90,6 +90,7 @@ impl TestCluster {
         let host = (id.0 / self.per_machine).to_string();
         let node = NodeInfo { peer: Peer { id, address: "".into() }, host, cores: 1, pid: 0 };
         Heartbeat {
+            term: 1,
             node,
             status,
             inherited: Vec::new(),

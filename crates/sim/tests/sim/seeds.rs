@@ -282,6 +282,15 @@ fn some_member_reads_although_each_has_a_reason_to_rest() {
     assert_eq!(run(&Scenario::draw(200_005_631)).violation, None);
 }
 
+/// The next coordinator started at the address of the last, and members lost their work (journal 3209).
+#[test]
+fn a_coordinator_at_the_address_of_the_last_keeps_its_gangs() {
+    let drawn = Scenario::draw(200_006_292);
+    let scenario = |seed| Scenario { seed, ..drawn.clone() };
+    let failover = pattern!(Engine(CoordinatorElected { term: 2 }));
+    assert_passed_and_covered(&sweep(drawn.seed..drawn.seed + 12, scenario, &[failover]));
+}
+
 #[test]
 fn one_seed_gives_one_trace() {
     let traces = (0..24).map(|seed| {

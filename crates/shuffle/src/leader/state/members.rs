@@ -43,6 +43,7 @@ enum Reliance {
 }
 
 /// What the leader knows of one member.
+#[expect(clippy::struct_excessive_bools, reason = "they are independent")]
 pub(super) struct MemberState {
     pub peer: Peer,
     /// The member's last report, less the receipts, the inventory and the error.

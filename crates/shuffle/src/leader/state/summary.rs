@@ -43,7 +43,8 @@ impl GangSummary {
         Self {
             active: members.active().count(),
             cores,
-            has_punctual_reader: readers().any(|member| !member.pace.was_behind && !member.has_backlog),
+            has_punctual_reader: readers()
+                .any(|member| !member.pace.was_behind && !member.has_backlog),
             is_fetching: members.active().any(MemberState::is_fetching),
             mostly_waits_for_store: members.majority(|report| report.store_use.mostly_waits),
             max_lag,

@@ -264,6 +264,20 @@ fn an_owner_that_is_left_behind_loses_its_shards_to_fast_readers() {
     }
 }
 
+#[test]
+fn owners_that_are_behind_read_if_the_only_other_one_has_a_backlog() {
+    let mut gang = ModelGang::new();
+    gang.run_until(|gang| gang.reads > 0);
+    let mut is_reading_left_to_the_first = |has_backlog| {
+        for member in gang.leader.members.all_mut() {
+            let is_first = member.peer.id == NodeId(0);
+            (member.pace.was_behind, member.has_backlog) = (!is_first, is_first && has_backlog);
+        }
+        super::summary::GangSummary::of(&gang.leader.members).has_punctual_reader
+    };
+    assert!(is_reading_left_to_the_first(false) && !is_reading_left_to_the_first(true));
+}
+
 /// Every member has room for one shard. Former owners stage those, of which the members know nothing.
 #[test]
 fn the_next_pass_gets_the_space_of_shards_that_former_owners_have_staged() {
