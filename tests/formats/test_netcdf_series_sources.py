@@ -211,6 +211,13 @@ def test_an_hourly_source_may_begin_and_end_within_a_day(store, add):
     assert add(store("in.zarr", hours.sel(time=slice("2019-12-09 07:00", None))).sel(time="2020"))
 
 
+def test_other_data_with_fewer_steps_a_day_add_no_year(store, add):
+    hours = YEARS.assign_coords(time=pd.date_range("2019-12-01", periods=1096, freq="h"))
+    assert add(store("in.zarr", hours).sel(time="2019"))
+    assert not add(store("in.zarr", hours.thin(time=12) + 20).sel(time="2020"))
+    assert add(store("in.zarr", hours.sel(time=slice("2019-12-31 12:00", None))).sel(time="2020"))
+
+
 def test_of_a_large_input_evenly_spread_chunks_are_compared(store, add):
     def means(year, value, **chunks):
         values = np.broadcast_to(float(value), (731, 300, 400))

@@ -207,12 +207,19 @@ impl<'a> DatedVariable<'a> {
         shape.len() == digests.cells.len() && digests.cells.iter().zip(&shape).all(fits)
     }
 
-    /// Whether the variable covers the time of `digests` with other steps, as with means that are stamped at noon.
+    fn has_step(&self, seconds: i64) -> bool {
+        self.steps_at(seconds).next().is_some()
+    }
+
+    /// Whether the variable covers the time of `digests` with other steps, so that no day can be compared,
+    /// as with means that are stamped at noon. One that only begins or ends within a day does not.
     fn has_only_other_steps(&self, digests: &InputDigests) -> bool {
         let all: BTreeSet<_> = digests.days.iter().flat_map(Day::seconds).collect();
-        let Some((&first, &last)) = all.first().zip(all.last()) else { return false };
+        let ends = all.first().zip(all.last()).zip(self.steps.first().zip(self.steps.last()));
+        let Some(((&first, &last), (&(start, _), &(end, _)))) = ends else { return false };
         self.steps.range((first, 0)..=(last, 0)).nth(1).is_some()
-            && all.iter().all(|&seconds| self.steps_at(seconds).next().is_none())
+            && !all.range(start..=end).all(|&seconds| self.has_step(seconds))
+            && !digests.days.iter().any(|day| day.seconds().all(|seconds| self.has_step(seconds)))
     }
 
     /// The days and cells of `indices`, without digests. If those take too much reading, they are the ones
@@ -285,7 +292,7 @@ impl<'a> DatedVariable<'a> {
         let mut axes: Vec<Vec<_>> = (1..).zip(&digests.cells).map(along).collect();
         let mut steps = Vec::new();
         for (day, own) in digests.days.iter().enumerate() {
-            if own.seconds().all(|seconds| self.steps_at(seconds).next().is_some()) {
+            if own.seconds().all(|seconds| self.has_step(seconds)) {
                 for seconds in own.seconds() {
                     let tag = Tag { place: mix(seconds.cast_unsigned(), 0), day };
                     steps.extend(self.steps_at(seconds).map(|step| (step, tag)));
