@@ -12,10 +12,11 @@ import xarray as xr
 from xarray.backends import BackendEntrypoint, StoreBackendEntrypoint
 
 from gridshift import engine
+from gridshift.edit.recovery import Unfinished
 from gridshift.errors import IncompleteResult
 from gridshift.locations import Location, absolute
 from gridshift.result.snapshot import SnapshotStore, pinned
-from gridshift.result.store import StoredResult, claim_at, default_chunks
+from gridshift.result.store import StoredResult, claim_at, default_chunks, store_of
 from gridshift.stores import StorageOptions, register
 
 
@@ -138,6 +139,11 @@ def _check(location: str, partial: bool) -> None:
     if report["complete"] or partial:
         return
     if report.get("unfinished_update"):
+        if Unfinished.find(store_of(location)):
+            raise IncompleteResult(
+                f"an append or a region write of {location} is unfinished\n"
+                "  Unless it is still running, opening the store with gridshift.source finishes it."
+            )
         is_whole = report["unfinished_update"] == "computing"
         raise IncompleteResult(
             f"an update of {location} is unfinished\n"

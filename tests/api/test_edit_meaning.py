@@ -304,7 +304,10 @@ CONVERSIONS = {
         ("K", lambda data: (data + data) / 2 - 273.15),
         ("K", lambda data: (DATA.t2m[0].drop_vars("time") > 0) * (data - 273.15)),
         ("K", lambda data: (data - 273.15).interpolate_na("time")),
+        ("K", lambda data: (data - 273.15 - 0.5) * 1.02),
         ("kg m-2 s-1", lambda data: (data + data) * 86400),
+        ("kg m-2 s-1", lambda data: data * 86400 * 30),
+        ("mm/hr", lambda data: data * 24),
     ],
 )
 def test_a_conversion_is_noticed_beside_other_operands(store, units, convert):
@@ -413,3 +416,48 @@ def test_auxiliary_labels_tell_the_place_along_a_dimension_without_an_index(stor
     if data.label.dtype.kind == "M":
         store.refuses("repeat the label", late(data), **APPEND)
         store.write(data.assign_coords(label=data.label + np.timedelta64(8, "D")), **APPEND)
+
+
+def test_an_append_repeats_no_auxiliary_date(store):
+    data = DATA.drop_vars("time").assign_coords(label=("time", DATA.time.values))
+    early(data).to_zarr(store.path)
+    store.refuses("repeat the label", data.isel(time=slice(3, 8)), **APPEND)
+
+
+def test_a_region_fills_the_coordinates_of_a_template(store):
+    data = DATA.drop_vars(["lat", "lon"])
+    data = data.assign_coords(height=data.t2m[0].drop_vars("time").fillna(0))
+    data.chunk(lat=1).to_zarr(store.path, compute=False)
+    for row in range(3):
+        store.write(data.isel(lat=[row]), region={"lat": slice(row, row + 1)})
+    xr.testing.assert_equal(store.read(), data)
+
+
+def test_a_region_of_a_consolidated_group_is_written_and_an_append_by_a_link_is_not(store):
+    early().to_zarr(root := store.path, group="daily")
+    (link := root.with_name("link.zarr")).symlink_to(root / "daily")
+    store.path = link
+    store.refuses("consolidated", late(), **APPEND)
+    store.write(early() + 1, **AUTO)
+    xr.testing.assert_equal(xr.open_zarr(root, group="daily"), early() + 1)
+
+
+@pytest.mark.xfail(reason="a job writes nothing outside its DEST", raises=AssertionError)
+def test_an_update_of_a_group_is_seen_from_its_consolidated_root(store):
+    root, source = store.path, store.lazy(DATA)
+    zarr.create_group(root)
+    store.path = root / "daily"
+    store.write(early(source), mode="update")
+    zarr.consolidate_metadata(root)
+    store.write(source, mode="update")
+    assert xr.open_zarr(root, group="daily").sizes["time"] == 8
+
+
+@pytest.mark.parametrize(
+    "formula", [lambda p, share: p * share / 100, lambda p, share: p / 100 / share]
+)
+def test_a_constant_may_belong_to_the_units_of_another_factor(store, formula):
+    data = with_attrs("t2m", units="Pa").assign(share=DATA.t2m.assign_attrs(units="%"))
+    early(data)[["t2m"]].to_zarr(store.path)
+    new = store.lazy(late(data))
+    store.write(formula(new.t2m, new.share).rename("t2m"), **APPEND)

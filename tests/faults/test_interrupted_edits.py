@@ -192,6 +192,15 @@ def test_a_job_says_what_finishes_a_killed_append_to_its_source(bucket):
     gridshift(*plan)
 
 
+def test_open_says_what_finishes_a_killed_append(bucket):
+    bucket.run("gs.source(source).to_zarr(store)", days(0, 4))
+    bucket.kill_at(LAST_MOVE, APPEND, days(4, 12))
+    with pytest.raises(gs.IncompleteResult, match=r"gridshift\.source"):
+        gs.open(bucket.url)
+    gs.source(bucket.url)
+    xr.testing.assert_equal(gs.open(bucket.url), DATA)
+
+
 def test_a_claim_that_ends_before_it_is_read_is_a_lost_race(bucket, s3):
     bucket.by_xarray(DATA * 0, encoding=CHUNKS)
     with (

@@ -6,23 +6,26 @@ the request shows the conversion. The values are never asked: any number can be 
 
 from __future__ import annotations
 
+import itertools
 import math
 import re
 from collections.abc import Collection, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from gridshift.api.logical_plan import Node
 from gridshift.errors import RequestRefused
 
 _DEGREES = r"(deg(ree)?s?|°|º)?[ _.]*"
-_OFFSETS_OF_UNITS: dict[str, list[tuple[float, float]]] = {
-    _DEGREES + "k(elvins?)?": [(1, -273.15), (1.8, -459.67)],
-    _DEGREES + "c(elsius)?": [(1, 273.15), (1.8, 32)],
-    _DEGREES + "f(ahrenheit)?": [(1 / 1.8, -32 / 1.8), (1 / 1.8, 459.67 / 1.8)],
+_OFFSETS_OF_UNITS: dict[str, list[tuple[float, float | None]]] = {
+    _DEGREES + "k(elvins?)?": [(-273.15, None), (-459.67, None)],
+    _DEGREES + "c(elsius)?": [(273.15, None), (32, 1.8)],
+    _DEGREES + "f(ahrenheit)?": [(459.67, None), (-32, 1 / 1.8)],
 }
-"""For each scale of temperature, the factors and offsets that convert it to the others."""
+"""For each scale of temperature, the offsets that convert it to the others, each with any factor
+without which it is a correction."""
 _FACTORS_OF_UNITS: dict[str, list[float]] = {
-    r".*(s(\*\*|\^)?-1|/ ?s)": [3.6, 3600, 86400, 3600e3, 86400e3],
+    r".*(s(\*\*|\^)?-1|/ ?s)": [3.6, 3600, 10800, 21600, 86400, 3600e3, 86400e3],
+    r".*(h(r|our)?(\*\*|\^)?-1|/ ?h(r|our)?)": [24, 1 / 3600],
     r".*(d(ay)?(\*\*|\^)?-1|/ ?d(ay)?)": [1 / 24, 1 / 86400],
     r"j ?m(\*\*|\^)?-2|j/m(\*\*|\^)?2": [1 / 3600, 1 / 86400, 1e-6],
     r"m(\*\*|\^)?2 ?(s(\*\*|\^)?-2|/ ?s(\*\*|\^)?2)": [1 / 9.80665],
@@ -37,6 +40,7 @@ _FACTORS_OF_UNITS: dict[str, list[float]] = {
 _CONSTANT_TOLERANCE = 1e-3
 """People also write 273 or 273.16, and 9.81."""
 _MAX_STEPS = 10_000
+_MAX_FACTORS = 8
 _KEEP_UNITS = frozenset(
     {"positive", "mask", "where", "maximum", "minimum", "fmax", "fmin", "rint", "floor", "ceil"}
     | {"float32", "float64", "mean", "min", "max", "median", "quantile", "first", "last"}
@@ -46,51 +50,84 @@ _KEEP_UNITS = frozenset(
 
 @dataclass(frozen=True)
 class Arithmetic:
-    """Values that are `scale * original + offset`."""
+    """The constants that a request applies to one of its inputs."""
 
-    scale: float
-    offset: float
-    original_units: str
+    factors: tuple[float, ...]
+    offsets: tuple[float, ...]
+    original_units: str = ""
 
     @classmethod
     def behind(cls, result: Node) -> set[Arithmetic]:
-        """For each input of the last steps to `result`, the constants that they apply to it."""
-        found, seen, pending = set[Arithmetic](), set[object](), [(result, 1.0, 0.0)]
+        """The arithmetic of the last steps to `result`, for each of their inputs."""
+        found, seen, pending = set[Arithmetic](), set[object](), [(result, cls((), ()))]
         while pending and len(seen) < _MAX_STEPS:
-            node, scale, offset = pending.pop()
-            if (step := (id(node), scale, offset)) in seen:
+            node, later = pending.pop()
+            if (step := (id(node), later)) in seen:
                 continue
             seen.add(step)
-            if not (operands := _operands_with_units(node)):
-                described = (
-                    node.opened.variables[node.fields["variables"][0]] if node.opened else {}
-                )
-                found.add(cls(scale, offset, str(described.get("units") or "")))
-                continue
-            function, constant = node.function(), _constant_operand(node)
-            if function in ("add", "subtract") and constant is not None:
-                offset += scale * constant * (1 if function == "add" else -1)
-            elif function in ("multiply", "divide") and constant:
-                scale *= constant if function == "multiply" else 1 / constant
-            pending += [(operand, scale, offset) for operand in operands]
+            operands = _operands_with_units(node)
+            if not operands or _multiplies_quantities(node):
+                found.add(replace(later, original_units=_stored_units(node)))
+            else:
+                pending += [(operand, later._after(node)) for operand in operands]
         return found
 
+    def _after(self, node: Node) -> Arithmetic:
+        function, constant = node.function(), _constant_operand(node)
+        if constant and function in ("add", "subtract"):
+            offset = constant if function == "add" else -constant
+            return replace(self, offsets=(offset, *self.offsets))
+        if constant and function in ("multiply", "divide"):
+            factor = constant if function == "multiply" else 1 / constant
+            return replace(self, factors=(factor, *self.factors))
+        return self
+
     def converts(self, units: str) -> bool:
-        """Whether this is a usual conversion from `units` to others."""
+        """Whether this holds a usual conversion from `units` to others, and does not undo it."""
         for spellings, conversions in _OFFSETS_OF_UNITS.items():
             # No conversion into a scale is also one out of it, so the original may lack units.
             if _are_spelled(spellings, units, self.original_units or units):
-                return any(self._is(scale, offset) for scale, offset in conversions)
+                return any(
+                    self._adds(offset) and (factor is None or self._multiplies_by(factor))
+                    for offset, factor in conversions
+                )
         return any(
-            _are_spelled(spellings, units, self.original_units) and self._is(factor, 0)
+            _are_spelled(spellings, units, self.original_units) and self._multiplies_by(factor)
             for spellings, factors in _FACTORS_OF_UNITS.items()
             for factor in factors
         )
 
-    def _is(self, scale: float, offset: float) -> bool:
-        # Nothing else has the offset of absolute zero, whatever the factor of a mean may be.
-        pairs = [(self.offset, offset), *[(self.scale, scale)] * (abs(offset) < 200)]
-        return all(math.isclose(*pair, rel_tol=_CONSTANT_TOLERANCE) for pair in pairs)
+    def _adds(self, offset: float) -> bool:
+        return sum(_is_close(own, offset) - _is_close(own, -offset) for own in self.offsets) > 0
+
+    def _multiplies_by(self, factor: float) -> bool:
+        """Whether some factors in a row make `factor`, and the others do not undo most of it."""
+        ends = itertools.combinations(range(len(self.factors[:_MAX_FACTORS]) + 1), 2)
+        if not any(_is_close(math.prod(self.factors[start:end]), factor) for start, end in ends):
+            return False
+        total = abs(math.prod(self.factors))
+        return total > math.sqrt(factor) if factor > 1 else total < math.sqrt(factor)
+
+
+def _is_close(constant: float, usual: float) -> bool:
+    return math.isclose(constant, usual, rel_tol=_CONSTANT_TOLERANCE)
+
+
+def _stored_units(node: Node) -> str:
+    described = node.opened.variables[node.fields["variables"][0]] if node.opened else {}
+    return str(described.get("units") or "")
+
+
+def _multiplies_quantities(node: Node) -> bool:
+    """Whether `node` is a product or a quotient of arrays that both have units, and so new ones."""
+
+    def has_units(operand: Node) -> bool:
+        while operands := _operands_with_units(operand):
+            operand = operands[0]
+        return bool(_stored_units(operand))
+
+    is_product = node.op == "map" and node.function() in ("multiply", "divide")
+    return is_product and sum(map(has_units, node.value_inputs())) > 1
 
 
 def _are_spelled(pattern: str, *units: object) -> bool:

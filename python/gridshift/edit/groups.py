@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import os
 from collections.abc import Collection, Hashable, Iterator
 
 from zarr.abc.store import Store
@@ -15,7 +16,7 @@ from gridshift.result.store import store_of
 
 def check_is_not_consolidated_above(location: str) -> None:
     """Refuses a group of which a group above it keeps a copy, which xarray reads in its place."""
-    above, path = location, ""
+    above, path = location if "://" in location else os.path.realpath(location), ""
     while not (split := above.rpartition("/"))[0].endswith(":/") and split[0]:
         above, path = split[0], f"{split[2]}/{path}"
         copies = None

@@ -52,7 +52,7 @@ def place(
     values = {name for name in requested if not _is_label(name, edit, old)}
     if not values and not edit.dims_in(old):  # Labels that are written alone are meant to change.
         values = set(requested)
-    written = _written(edit, new, values, old, in_part)
+    written = _written(edit, new, values, old, {dim: region[dim] for dim in in_part})
     counts = {count for name in requested for count in counts_of(new, name)}
     skipped = values.intersection(shared) - written  # With mode="a-".
     skipped |= counts - {count for name in values - skipped for count in counts_of(new, name)}
@@ -111,9 +111,13 @@ def _added(
 
 
 def _written(
-    edit: Edit, new: xr.Dataset, requested: Collection[str], old: xr.Dataset, in_part: set[Hashable]
+    edit: Edit,
+    new: xr.Dataset,
+    requested: Collection[str],
+    old: xr.Dataset,
+    in_part: Mapping[Hashable, slice],
 ) -> set[str]:
-    """The arrays of the store that get new values."""
+    """The arrays of the store that get new values, `in_part` along some dimensions."""
     shared = {str(name) for name in new.variables if name in old.variables}
     written = {name for name in shared if edit.append_dim in new[name].dims}
     if edit.mode != "a-":
@@ -129,10 +133,15 @@ def _written(
         dims = set(old[name].dims)
         # As ERA5's `expver`, which a revision changes.
         is_auxiliary = name in old.coords and name not in old.indexes
-        # Without an index, it is all that tells whether the region is in its place.
+        # Without an index, it is all that tells whether the region is in its place, unless
+        # it has yet to be written, as in a template.
         is_placed = all(dim in old.indexes and dim in new.indexes for dim in in_part)
-        is_along = in_part <= dims and not dims.isdisjoint(edit.dims_in(old))
-        if is_auxiliary and is_placed and is_along:
+        is_along = in_part.keys() <= dims and not dims.isdisjoint(edit.dims_in(old))
+        if (
+            is_auxiliary
+            and is_along
+            and (is_placed or old.variables[name].isel(in_part).isnull().all())
+        ):
             described[name] = {other for other in variables if dims <= set(old[other].dims)}
     return written | {name for name in shared if described.get(name) and described[name] <= written}
 

@@ -102,7 +102,7 @@ def check_follows(dim: Hashable, new: xr.Dataset, old: xr.Dataset) -> None:
 
 
 def _check_dates_are_new(dim: Hashable, new: xr.Dataset, old: xr.Dataset) -> None:
-    """Refuses steps that are dated by an auxiliary coordinate, as WRF's are, if all are stored."""
+    """Refuses steps that are dated by an auxiliary coordinate, as WRF's are, if one is stored."""
     along = [name for name, own in old.coords.items() if own.dims == (dim,)]
     # With a second coordinate, they may be reports that share a time.
     for name in along if len(along) == 1 and old.sizes[dim] > 1 else ():
@@ -110,9 +110,9 @@ def _check_dates_are_new(dim: Hashable, new: xr.Dataset, old: xr.Dataset) -> Non
             dates = comparable(new.variables[name], old.variables[name])
             added, stored = (own.to_index() for own in dates)
             is_time = hasattr(stored, "year") and stored.is_unique and _is_sorted(stored)
-            if is_time and added.isin(stored).all():
+            if is_time and added.is_unique and len(repeats := added[added.isin(stored)]):
                 raise RequestRefused(
-                    f"appending would repeat the label {name}={added[0]}\n"
+                    f"appending would repeat the label {name}={repeats[0]}\n"
                     "  Select what comes after the store's last, or rewrite steps with region."
                 )
 

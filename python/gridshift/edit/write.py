@@ -83,7 +83,8 @@ class _Computed:
 
 def write(edit: Edit, plan: Callable[[Target], NewData], target: Target) -> xr.Dataset:
     """Makes the `edit` exactly once, and opens the whole store lazily."""
-    check_is_not_consolidated_above(target.location)
+    if edit.mode != "r+":  # That changes only values, and the history.
+        check_is_not_consolidated_above(target.location)
     while True:
         call_id = secrets.token_hex(8)
         target, snapshot, own_mark = _apply(edit, plan, target, call_id)

@@ -254,19 +254,10 @@ impl<'a> Sources<'a> {
             Some(dim) => matches!(self.labels(variable, dim), Some(Labels::Times(_))),
             None => self.is_dated(variable),
         };
-        let is_named =
-            dim.is_some() && all.iter().any(|&(name, labels)| are_names(labels, is_index(name)));
-        // Beside a time of its own, a station's dates are such as that of its last report.
-        let has_other_time = variable
-            .variable
-            .dims
-            .iter()
-            .any(|other| matches!(self.labels(variable, other), Some(Labels::Times(_))));
         let identifies = |(name, labels): &(&str, &Labels)| match labels {
             _ if is_index(name) => true,
             _ if has_time_index => false,
-            Labels::Times(_) => !(is_named && has_other_time),
-            Labels::Integers(_) if is_named => false,
+            Labels::Times(_) => true,
             Labels::Floats { .. } => dim.is_none(),
             Labels::Integers(_) | Labels::Text(_) => are_unique(labels),
         };
@@ -316,19 +307,5 @@ async fn read_labels(catalog: &dyn Catalog, name: &str) -> Result<Option<Labels>
         Ok(values) => Ok(labels::of_values(values, encoding.as_ref(), attributes).ok().flatten()),
         Err(error) if error.is_transient() => Err(error),
         Err(_) => Ok(None),
-    }
-}
-
-/// Whether `labels` tell elements apart by themselves: as unique texts do, or the unique integers of an index
-/// that does not merely count.
-fn are_names(labels: &Labels, is_index: bool) -> bool {
-    match labels {
-        Labels::Text(_) => are_unique(labels),
-        Labels::Integers(all) if is_index => {
-            let counts =
-                (1..labels.count()).all(|at| all.get(at).checked_sub(all.get(at - 1)) == Some(1));
-            !counts && are_unique(labels)
-        }
-        _ => false,
     }
 }
