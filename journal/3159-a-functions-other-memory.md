@@ -7,6 +7,7 @@
 **Cause.** `RLIMIT_DATA` counts the private memory of one process. A cgroup would count all, but an unprivileged node seldom may make one.
 
 **Fix.** During a call the node adds up the anonymous and shared pages of the child and its descendants, ten times a second, and kills the group if they exceed the limit. A page that several have counts once.
+A child of `vfork` shows all its parent's pages until its `exec`, which at first got a function killed that only started small programs (n53). It is left out now.
 A function can pass its limit between two looks. Files that it writes to `/dev/shm` without mapping them, and a daemon that has left its parent, are not seen: this guards against accidents, and a function is no sandbox.
 A function whose subprocesses need much memory must now say so with `memory=`, as its error does.
 

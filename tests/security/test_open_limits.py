@@ -4,6 +4,7 @@ import base64
 import contextlib
 import json
 import mmap
+import os
 import subprocess
 import sys
 import tempfile
@@ -14,6 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from http.client import HTTPConnection
 from urllib.parse import urlsplit
 
+import numpy as np
 import pytest
 import zarr
 
@@ -281,6 +283,24 @@ def test_all_of_a_functions_memory_counts_against_its_limit(new_cluster, tmp_pat
         t2m.reduce(limited, "time").to_zarr(
             tmp_path / "out", cluster=new_cluster(1, "--memory=1GiB", "--threads=1").location
         )
+
+
+def test_a_program_that_is_being_started_does_not_double_a_functions_memory(new_cluster, tmp_path):
+    os.mkfifo(pipe := str(tmp_path / "pipe"))
+
+    def model(values, axis):
+        table = b"1" * (200 << 20)
+        # Opening the pipe holds the child between its `vfork` and its `exec`.
+        with subprocess.Popen(["sh", "-c", f"sleep 2; exec 3>{pipe}"]):
+            opening = (os.POSIX_SPAWN_OPEN, 0, pipe, os.O_RDONLY, 0)
+            os.waitpid(os.posix_spawn("/bin/true", ["true"], {}, file_actions=[opening]), 0)
+        return np.full_like(values.max(axis), table[0])
+
+    t2m = gs.source("synth://?years=2019&grid=2x2")["t2m"]
+    limited = gs.function(model, memory="380MiB", dtype="float32", per_cell=True)
+    cluster = new_cluster(1, "--memory=1GiB", "--threads=1")
+    result = t2m.reduce(limited, "time").to_zarr(tmp_path / "out", cluster=cluster.location)
+    assert (result.t2m.values == ord("1")).all()
 
 
 def test_a_new_coordinator_counts_the_attachments_that_a_user_has_sent(new_cluster, tmp_path):

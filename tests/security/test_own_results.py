@@ -653,3 +653,30 @@ def test_the_operators_update_from_a_closed_source_shuts_out_the_readers(site, n
     closed = write(weather() + 1, site.home / f"closed-{name}-source", {"time": 100})
     site.cluster.run(closed, dest, *MEAN, "--update")
     assert site.readers(dest) == {"ada"}
+
+
+@pytest.mark.parametrize("way", ["linked archive", "link to a secret", "private result"])
+def test_the_operators_update_keeps_the_readers_only_if_the_owner_could_make_it(site, common, way):
+    if way == "linked archive":
+        (link := site.home / "linked-data").symlink_to(site.data)
+        source = link / "era.zarr"
+    elif way == "link to a secret":
+        (source := common / "latest.zarr").symlink_to(site.secret)
+    else:
+        site.do("bo", "run", site.era, source := common / "of-bo.zarr", "--var=t2m")
+    site.do("ada", "share", dest := common / "private.zarr", "nobody")
+
+    site.cluster.run(source, dest, "--var=t2m", "--by=year", "--reduce=max", "--update")
+
+    assert ("nobody" in site.readers(dest)) == (way == "linked archive")
+
+
+def test_in_a_sticky_folder_results_of_the_user_and_the_nodes_replace_each_other(site, sticky):
+    local = (site.binary, "run", site.era, dest := sticky / "out.zarr", "--memory=128MiB")
+    site.shell("ada", *local, "--threads=1", *MEAN).check_returncode()
+    site.do("ada", "run", site.era, dest, "--var=t2m", "--reduce=max", "--overwrite")
+
+    refused = site.shell("ada", *local, "--threads=1", *MEAN, "--overwrite")
+
+    assert (refused.returncode, "give --cluster" in refused.stderr) == (2, True)
+    assert os.listdir(sticky) == ["out.zarr"]

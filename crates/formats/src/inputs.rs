@@ -84,16 +84,24 @@ impl InputSearch {
         Ok(None)
     }
 
-    /// Something of these regions of `arrays` that `is_allowed` refuses. No link is resolved.
+    /// Something of these regions of `arrays` that `is_allowed` refuses, with the links resolved that
+    /// the job would follow.
     pub async fn find_outside(
         stores: &dyn StoreProvider,
         arrays: &[(&SourceArray, Region)],
         mut is_allowed: impl FnMut(&Location) -> bool,
     ) -> Result<Option<Location>> {
         for (array, region) in arrays {
-            let mut names = array.input_names(stores, region)?;
-            while let Some(name) = names.try_next().await? {
-                if !is_allowed(&name) {
+            let resolve = |names: Vec<Result<Location>>| async {
+                let names = names.into_iter().collect::<Result<Vec<_>>>()?;
+                let may_wait = has_paths(&names) && !names.iter().all(Location::is_confined);
+                let resolving = move || names.into_iter().map(real_even_if_absent).collect();
+                Result::<Vec<_>>::Ok(blocking(may_wait, resolving).await)
+            };
+            let names = array.input_names(stores, region)?.chunks(NAMES_PER_TASK);
+            let mut batches = names.map(resolve).buffered(CONCURRENT_TASKS);
+            while let Some(names) = batches.try_next().await? {
+                if let Some(name) = names.into_iter().find(|name| !is_allowed(name)) {
                     return Ok(Some(name));
                 }
                 tokio::task::consume_budget().await;
@@ -211,6 +219,15 @@ async fn search(
         }
     }
     Ok(Searched::Roots(roots))
+}
+
+/// Like [`Location::real`]. Of an object that does not exist, it resolves the folders that do. This blocks.
+fn real_even_if_absent(name: Location) -> Location {
+    let is_absent = !name.is_confined() && name.as_path().is_some_and(|path| !path.exists());
+    match name.split_name().filter(|_| is_absent) {
+        Some((folder, last)) => real_even_if_absent(folder).join(last),
+        None => name.real(),
+    }
 }
 
 fn has_paths(locations: &[Location]) -> bool {

@@ -302,15 +302,15 @@ impl Policy {
         self.grants.write.get(user).into_iter().flatten().chain(&self.grants.read)
     }
 
-    /// What keeps the job of `caller`, who names the account `uid`, out of others' private results.
+    /// What keeps the job of `user`, who names the account `uid`, out of others' private results.
     pub(crate) fn requester(
         &self,
-        caller: &Caller,
+        user: &str,
         uid: Option<u32>,
         passes: Option<Vec<u64>>,
-    ) -> Option<Requester> {
+    ) -> Requester {
         let public = self.grants.read.iter().cloned().collect();
-        Some(Requester { user: caller.user()?.to_owned(), uid, passes, public })
+        Requester { user: user.to_owned(), uid, passes, public }
     }
 
     /// Whether any holder of a token may write what `real_source` names. Its links are resolved.

@@ -107,12 +107,20 @@ impl Client {
                 Err(Error::Overtaken) if !is_overtaken => is_overtaken = true,
                 // The nodes read a result that is shared only for those who show that they can.
                 Err(Error::Refused(refusal)) if refusal.kind == FailureKind::AccessDenied => {
-                    let Some(Ok(result)) = refusal.objects.first().map(|it| it.parse()) else {
+                    let Some(Ok(result)) = refusal.objects.first().map(|it| it.parse::<Location>())
+                    else {
                         return outcome;
                     };
                     match self.pass_of(&result).await {
                         Some(pass) if !passes.contains(&pass) => passes.push(pass),
                         _ => return outcome,
+                    }
+                    // A glob would otherwise be planned again for each result that it matches.
+                    let folder = result.split_name().map(|(folder, _)| folder);
+                    if let Some(Ok(folder)) = folder.map(|it| self.host.stores().destination(&it)) {
+                        passes.extend(Box::pin(folder.passes_inside()).await);
+                        passes.sort_unstable();
+                        passes.dedup();
                     }
                 }
                 _ => return outcome,

@@ -21,6 +21,8 @@ use crate::{
 
 /// Has room for all accounts of the longest list of permissions.
 const MAX_RECORD_BYTES: u64 = 128 << 10;
+/// The most names of one folder that are searched for passes. Theirs take 200 kB of a request.
+const MAX_SIBLINGS: usize = 20_000;
 
 /// The record of one result's readers. Most results have none.
 #[derive(Default, Serialize, Deserialize)]
@@ -61,6 +63,28 @@ impl Destination {
     pub async fn pass(&self) -> Option<u64> {
         let pass = self.in_result("look at", Audience::pass);
         pass.await.ok()?
+    }
+
+    /// The passes of the results directly in this folder that this process may read.
+    pub async fn passes_inside(&self) -> Vec<u64> {
+        let parent = self.clone();
+        let passes = move |root: io::Result<OpenRoot>| {
+            let root = root?;
+            let pass = |entry: std::fs::DirEntry| {
+                crate::watch::pulse();
+                let result = root.enter(entry.file_name().to_str()?).ok()?;
+                Audience::pass(&result, parent.claim_record_in(&result).ok()??.id).ok()
+            };
+            let entries = parent.location().as_path().map(std::fs::read_dir).transpose()?;
+            Ok(entries
+                .into_iter()
+                .flatten()
+                .flatten()
+                .take(MAX_SIBLINGS)
+                .filter_map(pass)
+                .collect())
+        };
+        self.client.in_folder("look at", passes).await.ok().flatten().unwrap_or_default()
     }
 
     /// Lets the account `uid` read these values of the result, unless it has shown by one of its

@@ -87,6 +87,7 @@ impl Overwrite {
         }
         check_is_only_a_result(&this.dest).await?;
         this.dest.as_path().map(check_is_removable).transpose()?;
+        this.dest.as_path().map(|dest| renamer.check_can_move(dest)).transpose()?;
         Ok(this)
     }
 

@@ -1,11 +1,11 @@
 //! The renames of an overwrite. In a sticky folder only a result's owner may make them, and that is the
 //! nodes' account (journal 3153).
 
-use std::{io, path::Path};
+use std::{io, os::unix::fs::MetadataExt, path::Path};
 
 use anyhow::{Context, Result};
 use gridshift_cluster::Client;
-use gridshift_storage::Location;
+use gridshift_storage::{Error, Location};
 use rustix::{
     fs::{CWD, RenameFlags, renameat_with},
     io::Errno,
@@ -28,6 +28,23 @@ impl Renamer<'_> {
         self.client.connect_for_job(cluster).await.map(Some)
     }
 
+    /// Refuses a `dest` that only its owner may rename, if there is no cluster to ask.
+    pub fn check_can_move(self, dest: &Path) -> Result<()> {
+        const STICKY: u32 = 0o1000;
+        let (Ok(result), Some(Ok(folder))) = (dest.metadata(), dest.parent().map(Path::metadata))
+        else {
+            return Ok(());
+        };
+        let may_move =
+            [0, result.uid(), folder.uid()].contains(&rustix::process::geteuid().as_raw());
+        if self.cluster.is_some() || may_move || folder.mode() & STICKY == 0 {
+            return Ok(());
+        }
+        let problem = "is not overwritten: it is another account's, in a sticky folder\n  \
+                       If a cluster wrote it for you, give --cluster.";
+        Err(Error::Occupied { dest: location_of(dest)?, problem: problem.into() }.into())
+    }
+
     /// Moves the folder `from`, if there is one, to `to`.
     pub async fn rename_any(self, from: &Path, to: &Path) -> Result<()> {
         let is_absent = |error: &io::Error| error.kind() == io::ErrorKind::NotFound;
@@ -48,10 +65,12 @@ impl Renamer<'_> {
     }
 
     /// Swaps two folders. False if one is absent, or if their file system cannot, as NFS cannot.
+    /// So it is in a sticky folder if only one of them is the nodes'.
     pub async fn exchange(self, new: &Path, old: &Path) -> Result<bool> {
         let error = match renameat_with(CWD, new, CWD, old, RenameFlags::EXCHANGE) {
             Ok(()) => return Ok(true),
             Err(Errno::NOENT | Errno::INVAL | Errno::NOSYS | Errno::NOTSUP) => return Ok(false),
+            Err(Errno::PERM) if old.metadata()?.uid() != new.metadata()?.uid() => return Ok(false),
             Err(error) => error.into(),
         };
         Ok(self.by_nodes(&error, new, old, true).await?.ok_or(error)?)

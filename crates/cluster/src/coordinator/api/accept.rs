@@ -192,7 +192,8 @@ impl Acceptor {
         let (context, AuthorizedSubmission { request, policy, .. }) = (&self.context, authorized);
         let caller = &request.caller;
         let access = policy.read_access(caller, context.scope.host().stores()).await?;
-        let requester = policy.requester(caller, request.uid(), Some(request.passes()));
+        let requester =
+            caller.user().map(|user| policy.requester(user, request.uid(), Some(request.passes())));
         results::check_may_repeat(requester.clone(), &authorized.real_dest).await?;
         let asker = (caller, access, requester);
         let submission = (&request.submission, request.is_rerun);

@@ -7,7 +7,7 @@ use std::{
 
 use gridshift_events::Event;
 use gridshift_failure::FailureKind;
-use gridshift_formats::{InputSearch, Repository};
+use gridshift_formats::Repository;
 use gridshift_scheduler::JobPlan;
 use gridshift_storage::{
     Deletion, Destination, Error as StoreError, Location, Reader, Requester, ResultMetadata,
@@ -19,7 +19,10 @@ use tokio::sync::oneshot;
 
 use crate::{
     Caller, Error, Policy, Submission,
-    coordinator::{context::CoordinatorContext, jobs::Quota},
+    coordinator::{
+        context::CoordinatorContext,
+        jobs::{Quota, forbidden_input},
+    },
     protocol::{ClientResponse, ResultChange},
 };
 
@@ -283,10 +286,10 @@ pub(super) async fn close_if_anothers(
 ) -> Result<(), Error> {
     let is_anothers = |owner: &String| owner != user && owner != crate::auth::OPERATOR;
     let Some(owner) = dest.owner().await?.filter(is_anothers) else { return Ok(()) };
-    let may_read = |input: &Location| policy.readable_by(&owner).any(|it| input.is_within(it));
-    let (stores, arrays) = (context.scope.host().stores(), plan.arrays_read());
+    // Nothing shows which shared results the owner can read.
+    let owner = policy.requester(&owner, None, Some(Vec::new()));
     if mode == WriteMode::Recompute
-        || InputSearch::find_outside(stores, &arrays, may_read).await?.is_some()
+        || forbidden_input(context, policy, owner, plan).await?.is_some()
     {
         on_folder(real_dest, acl::reset_readers_for_operator).await?;
     }

@@ -11,6 +11,7 @@ mod extensions;
 mod final_check;
 mod finalize;
 pub(crate) mod history;
+mod input_access;
 mod outage;
 mod planner;
 pub(crate) mod publication;
@@ -30,6 +31,7 @@ pub(crate) use self::{
     extensions::FindExtensions,
     final_check::FinalCheck,
     finalize::{Finalizer, OutputObserver},
+    input_access::forbidden_input,
     outage::{OutageCheck, until_gone},
     planner::{PlanRequest, PlannedJob, Planner},
     quota::Quota,

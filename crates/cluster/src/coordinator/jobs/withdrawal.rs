@@ -11,11 +11,11 @@ use std::{
 };
 
 use gridshift_failure::{Failure, FailureKind};
-use gridshift_formats::InputSearch;
-use gridshift_scheduler::{EndReason, JobPlan, Subscriber};
-use gridshift_storage::{Error as StoreError, Location, panics};
+use gridshift_scheduler::{EndReason, Subscriber};
+use gridshift_storage::panics;
 use tokio::time::{sleep, timeout};
 
+use super::forbidden_input;
 use crate::{Caller, Error, JobId, Policy, Tokens, coordinator::context::CoordinatorContext};
 
 /// How often the tokens and the policy are read while a user's job is open.
@@ -128,36 +128,9 @@ impl WithdrawalWatch {
         if policy.grant_for(&caller, dest).is_none() {
             return Ok(Some(format!("write to {dest}")));
         }
-        let input = self.forbidden_input(policy, subscriber, &plan).await?;
+        let requester = policy.requester(&subscriber.user, subscriber.uid, None);
+        let input = forbidden_input(&self.context, policy, requester, &plan).await?;
         Ok(input.map(|input| format!("read {input}")))
-    }
-
-    async fn forbidden_input(
-        &self,
-        policy: &Policy,
-        Subscriber { user, uid, .. }: &Subscriber,
-        plan: &JobPlan,
-    ) -> Result<Option<Location>, Error> {
-        // The folders of the inputs that only a grant to write covers, and so may be others' results.
-        let mut folders = BTreeSet::new();
-        let is_allowed = |input: &Location| {
-            if input.as_path().is_some() && !policy.readable().iter().any(|it| input.is_within(it))
-            {
-                folders.extend(input.split_name().map(|(folder, _)| folder));
-            }
-            policy.readable_by(user).any(|folder| input.is_within(folder))
-        };
-        let stores = self.context.scope.host().stores();
-        let outside = InputSearch::find_outside(stores, &plan.arrays_read(), is_allowed).await?;
-        let requester = policy.requester(&Caller::User(user.clone()), *uid, None);
-        let Some(requester) = requester.filter(|_| outside.is_none() && !folders.is_empty()) else {
-            return Ok(outside);
-        };
-        let check = move || folders.iter().try_for_each(|folder| requester.check(folder));
-        match self.context.scope.blocking(check).await {
-            Err(StoreError::PrivateResult { result, .. }) => Ok(Some(result)),
-            checked => Ok(checked.map(|()| None)?),
-        }
     }
 
     /// Ends the job `id`, unless another than these `subscribers` has joined it since.
