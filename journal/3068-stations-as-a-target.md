@@ -6,6 +6,6 @@
 
 **Cause.** Only indexes, latitudes and longitudes were taken from the target. The command looked among its variables only if one was called `lat`.
 
-**Fix.** A list of points gives all its coordinates. The variables are searched whenever the coordinates have no grid.
+**Fix.** A list of points gives all its coordinates, but for those whose names the array has. At first a station's `height` replaced the array's (independent testing, m53). The variables are searched whenever the coordinates have no grid.
 
 **Test.** `test_stations_keep_their_names`.

@@ -152,6 +152,7 @@ def test_masks_without_labels_do_not_follow_reordered_cells(u):
     u.to_netcdf("in.nc")
     xr.load_dataset("masks.nc").zone.drop_vars(["lat", "lon"]).to_netcdf("bare.nc")
     command("run", "in.nc", "out", "--regions=bare.nc")
+    command("run", "in.nc", "across", "--regions=zone=masks.nc", "--sel=lon=350..,..20")
     request = "--regions=bare.nc", "--region-weights=none", "--sel=lon=180..,..179"
     assert "reordered" in command("run", "in.nc", "other", *request, status=2)["error"]
 
@@ -202,3 +203,17 @@ def test_a_variable_of_a_staggered_grid_is_regridded_from_its_own(u, folder):
     np.testing.assert_allclose(xr.open_zarr("out").u, gridshift.source(u[0]).regrid(30).compute())
     assert "another grid" in command("run", "in.nc", "v", "--var=v", weights, status=2)["error"]
     command("run", "in.nc", "both", weights, status=2)
+
+
+def test_the_coordinates_of_stations_do_not_replace_the_arrays(u):
+    columns = {
+        "lat": [59.9, -12.0],
+        "lon": [10.7, 283.0],
+        "height": [9.0, 150],
+        "time": u.time.data,
+    }
+    columns["name"] = np.array(["Oslo", None], object)
+    stations = xr.Dataset(coords={name: ("obs", own) for name, own in columns.items()})
+    found = gridshift.source(u.assign_coords(height=2.0)).regrid(stations, "bilinear").compute()
+    assert (found.height.item(), found.time.dims) == (2, ("time",))
+    assert found["name"].isnull().values.tolist() == [False, True]

@@ -381,3 +381,18 @@ def test_a_netcdf_file_names_no_bounds_that_a_join_has_dropped(tmp_path):
     gridshift.Dataset({"u": x[::2], "w": x}).to_netcdf(tmp_path / "out.nc")
     stored = xr.load_dataset(tmp_path / "out.nc", decode_cf=False)
     assert ("bounds" in stored.time.attrs) == ("edges" in stored)
+
+
+def test_the_date_of_an_extreme_is_right_if_only_a_later_operand_has_bounds(tmp_path):
+    def stored(name, first, units, **attrs):
+        days = np.arange(3) + first
+        time = ("time", days, {"units": units, **attrs})
+        edges = {"edges": (("time", "two"), np.c_[days, days + 1])} if attrs else {}
+        xr.Dataset({"x": ("time", [1.0, 5, 2]), **edges}, {"time": time}).to_zarr(tmp_path / name)
+        return gridshift.source(tmp_path / name).x
+
+    bare = stored("bare", 0, "days since 2001-01-01")
+    bounded = stored("bounded", 366, "days since 2000-01-01", bounds="edges")
+    for total in (bare + bounded, bounded + bare):
+        assert total.idxmax("time").values == np.datetime64("2001-01-02")
+        assert total.resample(time="YS").idxmax("time").values == np.datetime64("2001-01-02")

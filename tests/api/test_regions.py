@@ -149,6 +149,8 @@ def test_one_row_one_column_and_stations_need_no_weights(part, both):
         ("lazy(points.rename(cell='Station_ID'))", True),
         ("lazy(points.assign_coords(name=('cell', ['Oslo', 'Lima', 'Pune'])))", True),
         ("lazy(points.assign_coords(n=('cell', [4, 5, 6], {'cf_role': 'timeseries_id'})))", True),
+        ("lazy(points.to_dataset().assign_attrs(featureType='timeSeries')).x", True),
+        ("x.interp(lat=points.lat.variable, lon=points.lon.variable)", True),
         ("x.sel(lat=points.lat.variable, lon=points.lon.variable)", True),
     ],
 )

@@ -255,5 +255,7 @@ def test_open_mfdataset_pads_a_variable_to_the_times_of_the_others(tmp_path):
     expected = xr.open_mfdataset(str(files), join="outer", compat="no_conflicts")
     xr.testing.assert_equal(gridshift.open_mfdataset(files)["u"][3:6].compute(), expected["u"][3:6])
     xr.testing.assert_equal(gridshift.open_mfdataset(files).compute(), expected)
+    with pytest.raises(gridshift.RequestRefused, match="only listed files"):
+        gridshift.open_mfdataset(f"file://{files}")
     with pytest.raises(gridshift.RequestRefused, match="exact"):
         gridshift.open_mfdataset(files, join="exact")

@@ -244,6 +244,8 @@ def test_an_interpolation_bridges_no_missing_file(tmp_path):
     for method in ("linear", "nearest"):
         with pytest.raises(gridshift.RequestRefused, match='time_gaps="allow"'):
             t2m.interp(time=ONES.time[:-1] + 12 * HOUR, method=method).compute()
+    with pytest.raises(gridshift.RequestRefused, match='time_gaps="allow"'):
+        t2m.assign_coords(time=(t2m.time - t2m.time[0]).dt.days).interp(time=[560.5])
     beside = pd.to_datetime(["2002-06-29 12:00", "2002-06-30 00:00", "2002-10-01 12:00"])
     assert (t2m.interp(time=beside).compute() == 1).all()
     around = t2m.isel(time=np.r_[0, 1, 9, 600, 601, 609])
@@ -266,17 +268,19 @@ def test_a_gap_in_a_year_that_is_left_out_is_not_crossed(tmp_path):
 def test_a_gap_that_a_concatenation_has_filled_is_none(tmp_path):
     t2m = gridshift.source(quarters(tmp_path / "a", lambda name: name != "2002-07"))["t2m"]
     late = gridshift.source(quarters(tmp_path / "b", lambda name: name == "2002-07"))["t2m"]
-    for parts in ([t2m, late], [t2m[:546], late[:9], late[9:], t2m[546:]]):
-        whole = gridshift.concat(parts, "time").sortby("time")
+    for parts in ([t2m[:546], late, t2m[546:]], [t2m[:546], late[:9], late[9:], t2m[546:]]):
+        whole = gridshift.concat(parts, "time")
         assert (whole.sum("time").compute() == 1095).all()
         assert (whole.diff("time").compute() == 0).all()
     padded = t2m.reindex(time=ONES.time)
     for holed in (
-        gridshift.concat([t2m, late[1:]], "time"),
-        gridshift.concat([t2m, late[::7]], "time"),
+        gridshift.concat([t2m[:546], late[1:], t2m[546:]], "time"),
+        gridshift.concat([t2m[:546], late[::7], t2m[546:]], "time"),
+        gridshift.concat([t2m, late], "time"),
+        gridshift.concat([t2m, gridshift.source(quarters(tmp_path / "c", bool))["t2m"]], "time"),
         gridshift.concat([t2m, late], "member"),
         gridshift.concat([padded[:9], padded[9:]], "time"),
-        gridshift.concat([t2m, late], "time").sortby("time") + padded,
+        whole + padded,
         padded,
     ):
         with pytest.raises(gridshift.RequestRefused, match='time_gaps="allow"'):

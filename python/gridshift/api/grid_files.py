@@ -46,7 +46,7 @@ def _on_its_own_grid(array: DataArray) -> DataArray:
 
 def _check_have_labels(operands: Iterable[Any], array: DataArray) -> None:
     """Refuses masks and weights that may follow the source's cells or the selected ones."""
-    for operand in operands:
+    for operand in (own for own in operands if isinstance(own, DataArray)):  # It is from a file.
         for dim in array.indexes.keys() & {*operand.dims} - operand.indexes.keys():
             if not (
                 array.indexes[dim].is_monotonic_increasing

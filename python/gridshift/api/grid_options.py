@@ -147,7 +147,7 @@ def _regridded(variable: Variable, schema: _Schema, request: Mapping[str, Any]) 
     variable = variable.pinned(schema.digests, grid.sizes, [grid.lat_name, grid.lon_name])
     variable = sparse.regridded(variable, own, matrices)
     bounds = target.stored_bounds()
-    for name, labels in target.coordinates().items():
+    for name, labels in target.coordinates({*own.variables, *schema.sizes, *variable.dims}).items():
         holder = holding(str(name), labels, bounds.get(name))
         variable = variable.with_coordinates([str(name)], of=holder)
     return variable.node

@@ -157,8 +157,8 @@ def _points(known: xr.Dataset, dim: str, at: Any) -> xr.Variable:
 
 
 def _long_steps_around(points: xr.Variable, labels: xr.Variable) -> np.ndarray:
-    """The positions of the neighbouring times around any of `points`, if another fits between."""
-    if labels.dtype.kind not in "Mm" and not hasattr(labels.values[0], "calendar"):
+    """The positions of the neighbouring labels around any of `points`, if another fits between."""
+    if labels.dtype.kind not in "iufMm" and not hasattr(labels.values[0], "calendar"):
         return np.zeros((0, 2), int)
     times, positions = np.unique(_as_numbers(labels, labels.values[0]), return_index=True)
     at, steps = _as_numbers(points, labels.values[0]).ravel(), np.diff(times)

@@ -121,6 +121,11 @@ def open_mfdataset(
         joined = _with_the_earliest_copies(joined) if "compat" in of_concat else joined
         if not _has_other_labels_in_some_variables(joined):
             return joined
+        if isinstance(paths, str | os.PathLike) and not _is_local_glob(paths):
+            raise RequestRefused(
+                "the variables have different labels, and only listed files can be joined so\n"
+                "  Give the files as a list. In gridshift.source each variable keeps its own."
+            )
     if isinstance(paths, str | os.PathLike):
         pattern, paths = paths, sorted(glob.glob(os.path.expanduser(paths)))
         if not paths:
@@ -146,6 +151,10 @@ def _has_other_labels_in_some_variables(opened: Dataset) -> bool:
     except RequestRefused as refusal:
         return "differ in their coordinate" in str(refusal)
     return False
+
+
+def _is_local_glob(pattern: Any) -> bool:
+    return len(glob.glob(os.path.expanduser(pattern))) > 1
 
 
 def _with_the_earliest_copies(opened: Dataset) -> Dataset:

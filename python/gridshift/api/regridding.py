@@ -90,7 +90,8 @@ class Regridding(Selections):
         regridded = array._each(
             lambda it: sparse.regridded(it, own, matrices, statistic, threshold)
         )
-        return regridded._with_coordinates(grid.coordinates(), grid.stored_bounds())
+        taken = {*own.variables, *self.dims, *self._variables}
+        return regridded._with_coordinates(grid.coordinates(taken), grid.stored_bounds())
 
     def _given_weights(
         self, given: GivenWeights, target: Any, method: str | None
@@ -122,8 +123,9 @@ class Regridding(Selections):
         operands = [own for own in (masks, weights) if isinstance(own, xr.DataArray)]
         # Reading the values hides their files.
         origin = Origin(tuple(file for own in operands for file in Origin.of(own).files), {})
+        array = self._meeting(*operands)
         matrix, coordinates = of_regions(self._template(), masks, weights)
-        array = self._meeting(*operands)._pinned(matrix.old)
+        array = array._pinned(matrix.old)
         return Regions(array, matrix, coordinates, origin, weights is not None)
 
 
@@ -154,15 +156,20 @@ def _dims_of_stations(array: Selections, grid: xr.Dataset) -> set[Hashable]:
 
     The request has picked their points from a grid, or they have names or identifiers of stations.
     """
-    nodes = with_all_inputs(variable.node for variable in array._variables.values())
+    nodes = [*with_all_inputs(variable.node for variable in array._variables.values())]
     picked = {node.fields["dim"] for node in nodes if len(node.fields.get("positions", ())) > 1}
+    # Only `interp` sums without keeping float32. The target of a regridding may be a mesh.
+    sums = (node.fields for node in nodes if node.fields.get("statistic") == "sum")
+    matrices = (own for fields in sums if not fields["keeps_float32"] for own in fields["matrices"])
+    picked |= {dim for matrix in matrices if len(matrix["from"]) > 1 for dim, _ in matrix["to"]}
     named = {dim for dim in array.sizes if re.search(_STATIONS, str(dim), re.IGNORECASE)}
     identified = {
         labels.dims[0]
         for labels in grid.variables.values()
         if labels.ndim == 1 and ("cf_role" in labels.attrs or labels.dtype.kind in "OSUT")
     }
-    return {*array.sizes} if "featureType" in array.attrs else picked | named | identified
+    has_features = "featureType" in {*array.attrs, *array._describe().template.attrs}
+    return {*array.sizes} if has_features else picked | named | identified
 
 
 def _target_grid(target: Any) -> Grid:

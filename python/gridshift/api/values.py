@@ -46,7 +46,8 @@ class ArrayValues(Values, ArraySchema):
     def values(self) -> np.ndarray:
         """The computed values. They are read-only, since a change would not reach this array."""
         values: np.ndarray = self.compute().values
-        values.flags.writeable = False
+        if isinstance(values, np.ndarray):  # One date is a scalar, which cannot change anyway.
+            values.flags.writeable = False
         return values
 
     @property

@@ -149,17 +149,24 @@ class Grid:
         """The bounds of an array on this grid, by the names of their coordinates."""
         return usable_bounds(self.dataset, [self.lat_name, self.lon_name])
 
-    def coordinates(self) -> dict[Hashable, AnyVariable]:
-        """The coordinates of an array on this grid."""
+    def coordinates(self, taken: Collection[Hashable]) -> dict[Hashable, AnyVariable]:
+        """The coordinates of an array on this grid, whose own names are `taken`."""
         names = [*(dim for dim in self.sizes if dim in self.dataset.coords), self.lat_name]
 
         def without_bounds(labels: AnyVariable) -> AnyVariable:
             attrs = {key: value for key, value in labels.attrs.items() if key != "bounds"}
-            return PlainVariable(labels.dims, labels.values, attrs, labels.encoding)
+            values = labels.values
+            if values.dtype == object:  # As in xarray, a missing name is NaN.
+                values = np.where(np.equal(values, np.array(None)), np.nan, values)
+            return PlainVariable(labels.dims, values, attrs, labels.encoding)
 
         variables = self.dataset.variables
         if len(self.sizes) == 1:  # Points may have names, heights and the like.
-            names += [name for name in self.dataset.coords if self._is_along_points(name)]
+            names += [
+                name
+                for name in self.dataset.coords
+                if name not in taken and self._is_along_points(name)
+            ]
         return {name: without_bounds(variables[name]) for name in [*names, self.lon_name]}
 
     def _is_along_points(self, name: Hashable) -> bool:

@@ -227,7 +227,9 @@ def listed_types(expected, history):
     is_whole = dtype.kind == "f" and (expected.fillna(0) % 1 == 0).all()
     allowed = {
         # Computed integers, and the extremes of windows that only xarray pads with NaN.
-        "int64": dtype.kind in "iu" or "construct(" in text,
+        "int64": dtype.kind in "iu"
+        or "construct(" in text
+        or (dtype == "bool" and re.search(PICKS, text)),
         "uint64": "construct(" in text,
         "float64": dtype.kind == "O" or re.search(PICKS if dtype.kind == "b" else REDUCES, text),
         # Booleans with gaps, and a covariance of float32 that has met float32.

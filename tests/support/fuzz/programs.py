@@ -109,7 +109,13 @@ def in_xarray(code, inputs, scope):
         return in_padded_blocks(code, inputs[0], scope)
     x, padded = eval(code, scope), bool(re.search(r"construct\(.*\.(var|std)\(", code))
     has_objects = any(it.dtype == object for own in inputs for it in arrays(own.x).values())
-    if not (padded or (has_objects and re.search(r"\.(clip|var|std|f?min|f?max)(imum)?\(", code))):
+    if not (
+        padded
+        or (
+            has_objects
+            and re.search(r"\.(clip|var|std|quantile|median|f?min|f?max)(imum)?\(", code)
+        )
+    ):
         return x
     right = eval(code, scope | {own.name: as_floats(own.x, padded) for own in inputs})
     if isinstance(x, xr.Dataset):

@@ -35,7 +35,7 @@ LISTED = {
     r"does not have the array's labels along": "has labels where the array has none",
     r"count_in_runs: .* has no regular step": "Any other distance within a period is refused",
     r"arithmetic takes no groups of dates": "or by whole dates",
-    r"the arrays in .* differ along `time`": "variables whose periods have different lengths",
+    r"the arrays in .* differ along": "some variables that had different labels",
     r"has no distinct labels along": "by a dimension without labels",
     r"cannot group by the values of": "whose key holds NaN",
     r"`(subtract|negative)` is not defined for booleans": "subtracting or negating booleans",

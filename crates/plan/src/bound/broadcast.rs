@@ -125,7 +125,17 @@ fn labelling_operands(
             let is_labelled = |at: usize| {
                 graph.labels(axis_of(at)).is_some() || arrays[at].schema.coordinate(dim).is_some()
             };
-            if !is_labelled(*first) && is_labelled(number) {
+            // The schema takes an index with bounds, whose units must be those of the axis's numbers.
+            let has_bounds = |at: usize| {
+                arrays[at]
+                    .schema
+                    .coordinate(dim)
+                    .is_some_and(|own| own.is_index() && own.has_bounds())
+            };
+            let gives_index = !has_bounds(*first)
+                && has_bounds(number)
+                && graph.labels(known) != graph.labels(axis);
+            if gives_index || !is_labelled(*first) && is_labelled(number) {
                 *first = number;
             }
         }

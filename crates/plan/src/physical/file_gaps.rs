@@ -106,7 +106,8 @@ fn listed<'a>(
     indices.iter().map(|&at| &gaps[at])
 }
 
-/// The dates of the steps that the parts of `concat` read from sources. Padding has none.
+/// The dates of the steps that the parts of `concat` read from sources. Padding has none. Nor have
+/// parts that overlap or are out of order, which are no one series.
 fn stored_steps(graph: &Graph, concat: &ConcatNode) -> BTreeSet<i128> {
     let of_part = |part: &ConcatPart| {
         let nodes = part.operands.iter().map(|operand| &graph.nodes[operand.node]);
@@ -115,7 +116,9 @@ fn stored_steps(graph: &Graph, concat: &ConcatNode) -> BTreeSet<i128> {
         along.next().filter(|_| is_stored).map(|(_, axis)| axis)
     };
     let spans = concat.parts.iter().filter_map(of_part).flat_map(|axis| spans_of_each(graph, axis));
-    spans.flatten().map(|[start, _]| start).collect()
+    let steps: Vec<_> = spans.flatten().map(|[start, _]| start).collect();
+    let is_one_series = steps.is_sorted_by(|earlier, later| earlier < later);
+    steps.into_iter().filter(|_| is_one_series).collect()
 }
 
 /// Whether `steps` lie so close together within `gap` that none is missing there.

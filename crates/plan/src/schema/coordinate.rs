@@ -82,7 +82,7 @@ impl Coordinate {
     }
 
     /// Whether a result stores bounds with the coordinate. The writer makes those of periods.
-    pub(super) fn has_bounds(&self) -> bool {
+    pub(crate) fn has_bounds(&self) -> bool {
         !self.bounds.is_empty() || matches!(*self.view.origin, CoordinateOrigin::Periods { .. })
     }
 
