@@ -10,6 +10,8 @@
 
 **Fix.** One function makes all these refusals. It waits up to 10 s for the mark to go, and refuses only if it has removed the mark itself. Otherwise the call is tried again. A refusal after a real kill comes 10 s later, and a call that is paused for that long still passes for killed.
 
+**The outcome.** With the fix, all 1,000 rounds (4,000 calls) ended with no error, on one machine of 32 cores under a load of 60 to 250.
+
 **Not a bug.** A selection by a list or a mask belongs to the labels that it was made from ([2360](2360-pinned-coordinates.md)), so such a correction is refused if an append comes first. The rounds select by slices.
 
 **Test.** `test_a_correction_that_is_about_to_report_does_not_pass_for_an_interrupted_one`, and two rounds in each store.

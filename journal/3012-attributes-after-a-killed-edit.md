@@ -1,11 +1,14 @@
-# 3012: A new title made a killed region write stay half written
+# 3012: Recovering a killed edit spoiled `.zmetadata`
 
-**Found by** independent testing of edits, i09 and i08.
+**Found by** independent testing of edits, i08, o10 and i09.
 
-**How it showed.** In a store of xarray's, a killed correction was given up half way because somebody had set an attribute. In format 2, giving up also put a copy of `.zmetadata` into itself, and the store could not be opened.
+**How it showed.** In format 2, giving up a killed edit put a copy of `.zmetadata` into itself, and the store could not be opened. Finishing one left a `.zmetadata` stale that had been made since the kill.
 
-**Cause.** The documents of another program's store were compared by their bytes, so the merge of [2605](2605-attributes-set-in-the-last-step.md) never ran there. And the recovery consolidated twice.
+**Cause.** The recovery consolidated twice, and the killed edit knew of no such file.
 
-**Fix.** They are compared by their meaning, which for consolidated metadata covers every copy in it. So an attribute is merged, while a new or longer array still makes the edit give way. The edit's line of `history` stays even if the user has set or removed that attribute, since it keeps a correction from being applied twice. `.zmetadata` is never one of its own entries.
+**Fix.** `.zmetadata` is never one of its own entries, and whoever finishes an edit brings it up to date.
 
-**Tests.** `test_a_killed_correction_is_finished_after_an_attribute_was_set` and the next. `test_a_correction_that_was_given_up_is_not_repeated_unasked` now writes a value, since a title no longer makes an edit give up.
+**Tests.** `test_a_killed_region_hides_no_variable_that_xarray_has_added_since` and `test_a_killed_append_is_seen_in_a_store_that_was_consolidated_since`.
+
+**Tried and undone (i09).** In a store of xarray's, a killed region write is given up half way if somebody has only set an attribute, since that store's documents count by their bytes. Comparing them by their meaning, with all consolidated copies, let the merge of [2605](2605-attributes-set-in-the-last-step.md) finish it. But that merge turned `NaN` and `Infinity` in attributes into null and text (o09), and without consolidated metadata it finished an append beside a variable that xarray had added, so that the store no longer opened (o08). A root that gained or lost its copies was still given up (o11).
+What is left to try: merge only documents that are strict JSON, and only for edits that change no shape. `test_a_killed_correction_is_finished_after_an_attribute_was_set` is expected to fail.

@@ -9,3 +9,5 @@ Each has a test that is expected to fail.
 | A read by xarray that spans a whole installation | It asks for nothing that could tell it so ([2602](2602-old-and-new-chunks-side-by-side.md)). |
 | A late write leaves a small file (P28) | It can arrive after every process has ended, so nobody is there to sweep. `delete` removes it. |
 | A repeated update computes finished tiles again | It costs only time. Taking tiles from another revision is what gave wrong values in repositories, and was not tried for plain Zarr. |
+| An update of a repository is refused after xarray has rewritten a coordinate of several chunks, or a scalar 0 (o12, o14) | Found too late to change the engine. Only a coordinate of exactly one chunk is compared by its values. |
+| No run mends a manifest of a coordinate that is damaged and has its length (o13) | The same. Removing the file that `verify` names lets the next run write it again. |

@@ -94,6 +94,31 @@ def test_an_update_keeps_the_work_of_others_after_expiry(cluster, source, dest, 
     assert (stored.title, stored["mask"].dims) == ("theirs", ("lat", "lon"))
 
 
+@pytest.mark.xfail(reason="only one chunk is compared by its values", raises=gs.DestinationInUse)
+@pytest.mark.parametrize(
+    "data",
+    [weather(2, (40_000, 1)), weather(2, (2, 2)).assign_coords(crs=0)],
+    ids=["several chunks", "no chunk"],
+)
+def test_xarray_may_write_any_coordinate_again(cluster, tmp_path, data):
+    def update():
+        source.max("time").to_zarr(dest, mode="update", cluster=cluster.location)
+
+    source, dest = gs.source(write(data, tmp_path / "in", {})).t2m, tmp_path / "out.icechunk"
+    update()
+    with commit(dest) as store:
+        data.t2m[0].drop_vars("time").rename("mask").to_zarr(store, mode="a", consolidated=False)
+    update()
+
+
+@pytest.mark.xfail(reason="a manifest is checked by its length", raises=AssertionError)
+def test_an_overwrite_mends_a_damaged_manifest_of_a_coordinate(cluster, source, dest):
+    for manifest, size in files(dest / "manifests").items():
+        manifest.write_bytes(bytes(size))
+    cluster.run(source, dest, *MIN, "--overwrite")
+    gridshift("verify", dest)
+
+
 def test_an_update_still_notices_an_edit_after_expiry(cluster, source, dest):
     correct_january(dest)
     expire(dest)

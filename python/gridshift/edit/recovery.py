@@ -57,3 +57,11 @@ def complete_documents(patch: Patch, zarr_format: int) -> None:
             if dims and None not in dims:
                 array["shape"] = [sizes[dim] for dim in dims]
     patch.consolidate(arrays)
+
+
+def consolidate_format_2(patch: Patch) -> None:
+    """Brings a `.zmetadata` up to date that was made while an edit was unfinished."""
+    if patch.read_document(".zmetadata"):
+        arrays = set(names_in(patch, "")) - {*DOCUMENTS, ".zgroup", "__gridshift"}
+        keys = [f"{name}/{key}" for name in arrays for key in (".zarray", ".zattrs")]
+        patch.consolidate(key for key in [*keys, ".zattrs"] if patch.read_document(key))

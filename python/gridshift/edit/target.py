@@ -19,7 +19,7 @@ from zarr.abc.store import Store
 
 from gridshift import backend, engine
 from gridshift.edit.patch import Patch, read_document
-from gridshift.edit.recovery import Unfinished, complete_documents
+from gridshift.edit.recovery import Unfinished, complete_documents, consolidate_format_2
 from gridshift.errors import GridshiftError, RequestRefused
 from gridshift.result.snapshot import pinned
 from gridshift.result.store import default_chunks, store_of
@@ -55,6 +55,8 @@ class Target:
         if unfinished is None or target.store is None:
             return target
         if target.finished:
+            if target.zarr_format == 2:
+                target = target.changed(consolidate_format_2, "gridshift: recover an edit")
             return target.changed(partial(target._doubt, unfinished), "gridshift: recover an edit")
         if target.version:
             return target

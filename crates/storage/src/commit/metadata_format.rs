@@ -43,12 +43,6 @@ pub trait MetadataFormat: Send + Sync {
     /// A hash of what the document at `key` means. `None` if the object is not a valid document.
     fn digest(&self, key: &str, bytes: &[u8]) -> Option<u64>;
 
-    /// Like [`Self::digest`], but it also covers the copies of other documents that this one holds. No record
-    /// lists the documents of another program's store.
-    fn digest_with_copies(&self, key: &str, bytes: &[u8]) -> Option<u64> {
-        self.digest(key, bytes)
-    }
-
     /// Whether `bytes`, found at the document's `key`, mean what was written there. `written` has
     /// the hash of every metadata object, for formats whose documents hold copies of one another.
     fn is_intact(&self, key: &str, bytes: &[u8], written: &BTreeMap<&str, u64>) -> bool {

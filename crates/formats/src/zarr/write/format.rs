@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use gridshift_storage::{MetadataFormat, ResultMetadata};
 use serde::{Deserialize, de::IgnoredAny};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
     document::{DOCUMENT_NAME, DocumentDigest, JsonDigest, NodeMetadata},
@@ -37,19 +36,6 @@ impl<const HAS_RANGES: bool> MetadataFormat for ZarrDocuments<HAS_RANGES> {
         let DocumentDigest { digest, is_group, consolidated } =
             DocumentDigest::<HAS_RANGES>::parse(bytes)?;
         Some(if is_group && consolidated.is_none() { digest ^ UNCONSOLIDATED } else { digest })
-    }
-
-    fn digest_with_copies(&self, key: &str, bytes: &[u8]) -> Option<u64> {
-        let copies: Vec<_> = if key.ends_with(DOCUMENT_NAME) {
-            let copies = DocumentDigest::<HAS_RANGES>::parse(bytes)?.consolidated;
-            copies.into_iter().flatten().map(|(path, copy)| (path, Some(copy.0))).collect()
-        } else {
-            v2::copies(key, bytes)
-        };
-        let with_copy = |sum: u64, (path, copy): (String, Option<u64>)| {
-            sum.wrapping_add(xxh3_64_with_seed(path.as_bytes(), copy.unwrap_or(0)))
-        };
-        Some(copies.into_iter().fold(self.digest(key, bytes)?, with_copy))
     }
 
     /// A group must also hold true copies of all documents below it. xarray and `gridshift.open`

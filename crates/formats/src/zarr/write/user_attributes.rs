@@ -185,22 +185,6 @@ pub(super) fn repeat_changes(key: &str, before: &Value, after: &Value, document:
         for name in names.into_iter().filter(|name| !changes_values::<true>(name)) {
             match (old.get(name), new.get(name)) {
                 (old, new) if old == new => {}
-                // An edit's line tells its repetition that it has been made.
-                (old @ None, new) | (old, new @ None)
-                    if name == "history" && is_of_edit(attributes.get(name)) =>
-                {
-                    let text = |own: Option<&Value>| {
-                        own.and_then(Value::as_str).unwrap_or_default().to_owned()
-                    };
-                    let ours = text(attributes.get(name));
-                    let added = ours.strip_prefix(&text(old)).unwrap_or(&ours).trim_start();
-                    if !text(new).contains(added) {
-                        attributes.insert(
-                            name.clone(),
-                            format!("{}\n{added}", text(new)).trim_start().into(),
-                        );
-                    }
-                }
                 (old, Some(new)) => {
                     let joined = with_added_lines(old, new, attributes.get(name));
                     attributes.insert(name.clone(), joined.unwrap_or_else(|| new.clone()));
@@ -215,13 +199,6 @@ pub(super) fn repeat_changes(key: &str, before: &Value, after: &Value, document:
             repeat_changes(if name == DOCUMENT_NAME { name } else { below }, before, after, copy);
         }
     }
-}
-
-/// Whether the last line of this `history` is one that an append or a region write has added.
-fn is_of_edit(history: Option<&Value>) -> bool {
-    history
-        .and_then(|own| own.as_str()?.lines().last())
-        .is_some_and(|line| line.contains(" (edit "))
 }
 
 /// A user's `new` text, and the lines that `ours` adds to the `old` one, as an edit does to `history`.

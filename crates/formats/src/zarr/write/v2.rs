@@ -107,16 +107,6 @@ pub(super) fn digest(key: &str, bytes: &[u8]) -> Option<u64> {
     }
 }
 
-/// The key and the digest of each document that the one at `key` holds a copy of.
-pub(super) fn copies(key: &str, bytes: &[u8]) -> Vec<(String, Option<u64>)> {
-    let consolidated = key.ends_with(CONSOLIDATED).then(|| json::parse::<Consolidated>(bytes).ok());
-    let with_digest = |(key, copy): (String, Box<RawValue>)| {
-        let digest = digest(&key, copy.get().as_bytes());
-        (key, digest)
-    };
-    consolidated.flatten().into_iter().flat_map(|all| all.metadata).map(with_digest).collect()
-}
-
 /// See [`MetadataFormat::is_intact`](gridshift_storage::MetadataFormat::is_intact).
 pub(super) fn is_intact(key: &str, bytes: &[u8], written: &BTreeMap<&str, u64>) -> bool {
     let Some(folder) = key.strip_suffix(CONSOLIDATED) else {

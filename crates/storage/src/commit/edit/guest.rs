@@ -4,8 +4,6 @@
 //! goes on as in any result, and removes its records when it is done. Deleting such a claim removes no file
 //! of the store.
 
-use bytes::Bytes;
-
 use super::{CONCURRENT_READS, Patch, lock::lock_key};
 use crate::{
     Claim, Destination, Error, Manifest, ManifestLimits, MetadataFormat, RESULT_FORMAT, Result,
@@ -22,31 +20,18 @@ use crate::{
     },
 };
 
-/// A format as it is used in another program's store, where each document is compared by itself, and none is
-/// ever taken away (journal 3012).
-pub(super) struct GuestFormat<'a>(pub &'a dyn MetadataFormat);
+/// The format of another program's store, whose documents are compared byte for byte, like chunks.
+struct AnyFormat;
 
-impl MetadataFormat for GuestFormat<'_> {
-    fn digest(&self, key: &str, bytes: &[u8]) -> Option<u64> {
-        self.0.digest_with_copies(key, bytes)
-    }
-
-    fn extends(&self, _: &str, _: &[u8], _: &[u8]) -> bool {
-        true
-    }
-
-    fn merge(&self, key: &str, base: &Bytes, edited: &Bytes, new: &Bytes) -> Bytes {
-        self.0.merge(key, base, edited, new)
+impl MetadataFormat for AnyFormat {
+    fn digest(&self, _: &str, _: &[u8]) -> Option<u64> {
+        None
     }
 }
 
 impl Destination {
     /// Like [`Self::apply`], in a store that has no claim.
-    pub(super) async fn apply_as_guest(
-        &self,
-        patch: &Patch,
-        format: &GuestFormat<'_>,
-    ) -> Result<bool> {
+    pub(super) async fn apply_as_guest(&self, patch: &Patch) -> Result<bool> {
         self.check_can_revoke_uploads().await?;
         let ours = ClaimRecord {
             id: rand::random(),
@@ -64,16 +49,16 @@ impl Destination {
         }
         let revised = async {
             let base = Revision::first(ours.id);
-            Ok(self.record_replaced_files(base, patch, format).await?
+            Ok(self.record_replaced_files(base, patch).await?
                 && self.is_as_seen(patch, |key| !patch.has(key)).await?
-                && Box::pin(self.revise(&self.recorded(base).await?, patch, format)).await?)
+                && Box::pin(self.revise(&self.recorded(base).await?, patch, &AnyFormat)).await?)
         };
         let outcome: Result<bool> = revised.await;
         if !self.is_live(ours.id).await? {
             self.remove_records_of_guest(ours.id).await?;
             return Ok(outcome.unwrap_or(false));
         }
-        match (outcome, self.end_guest_claim(ours, format).await) {
+        match (outcome, self.end_guest_claim(ours).await) {
             (Ok(true), Err(error)) => Err(self.unfinished_edit(&error)),
             (_, Ok(true)) => Ok(true),
             (outcome, _) => outcome,
@@ -81,12 +66,7 @@ impl Destination {
     }
 
     /// Makes `base` of the files that `patch` replaces. False if one is not as its maker saw it.
-    async fn record_replaced_files(
-        &self,
-        base: Revision,
-        patch: &Patch,
-        format: &GuestFormat<'_>,
-    ) -> Result<bool> {
+    async fn record_replaced_files(&self, base: Revision, patch: &Patch) -> Result<bool> {
         self.exclude_earlier_removals().await?;
         let keys: Vec<_> = patch.keys().collect();
         let found = each(&keys, CONCURRENT_READS, |&key| async move {
@@ -116,27 +96,23 @@ impl Destination {
             max_key_bytes: MAX_KEY_BYTES as u64,
             ..ManifestLimits::default()
         };
-        self.check_contents(base, &ResultContents::of(&metadata, format)).await?;
+        self.check_contents(base, &ResultContents::of(&metadata, &AnyFormat)).await?;
         let claim = Claim { id: base.claim, limits: metadata.limits, ..Claim::default() };
         self.fill_slot(claim, manifest, Vec::new()).await.map(|_| true)
     }
 
     /// Finishes the edit of a guest's `claim` if it has committed, and otherwise makes sure that it never
     /// will. Then removes the claim. Returns whether the edit is known to be done.
-    pub(super) async fn end_guest_claim(
-        &self,
-        claim: ClaimRecord,
-        format: &GuestFormat<'_>,
-    ) -> Result<bool> {
+    pub(super) async fn end_guest_claim(&self, claim: ClaimRecord) -> Result<bool> {
         let (id, mut is_done) = (claim.id, false);
         let ended = async {
             if !claim.is_deleted {
                 // A base that is its own successor is an abort record.
                 let number = self.create_record(&layout::next(Revision::first(id)), &0).await?;
                 let revision = Revision { claim: id, number };
-                is_done = number > 0 && self.finish_or_give_up(revision, true, format).await?;
+                is_done = number > 0 && self.finish_or_give_up(revision, true, &AnyFormat).await?;
             }
-            self.remove_as_guest(claim, format).await
+            self.remove_as_guest(claim).await
         };
         match ended.await {
             Err(error) if self.is_live(id).await? => Err(error),
@@ -146,14 +122,11 @@ impl Destination {
     }
 
     /// Removes `claim` and its records, and no file of the store.
-    pub(super) async fn remove_as_guest(
-        &self,
-        claim: ClaimRecord,
-        format: &GuestFormat<'_>,
-    ) -> Result<()> {
+    pub(super) async fn remove_as_guest(&self, claim: ClaimRecord) -> Result<()> {
         let (id, claim) = (claim.id, ClaimRecord { is_guest: true, ..claim });
         let lock = lock_key();
-        let options = DeleteOptions { spared: Some(&lock), ..DeleteOptions::new(u64::MAX, format) };
+        let options =
+            DeleteOptions { spared: Some(&lock), ..DeleteOptions::new(u64::MAX, &AnyFormat) };
         Box::pin(self.delete_claim(Some(claim), options)).await?;
         self.remove_records_of_guest(id).await
     }

@@ -15,11 +15,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::Serialize;
 
+use self::base::{BaseState, Recorded};
 pub use self::patch::Patch;
-use self::{
-    base::{BaseState, Recorded},
-    guest::GuestFormat,
-};
 use super::{
     Claim, Destination, KeptFrom, Manifest, ManifestLimits, MetadataFormat, ResultFile,
     ResultMetadata, Slot, Staged,
@@ -80,26 +77,20 @@ impl Destination {
         let Some(record) = self.claim_record().await? else { return Ok(EditBase::default()) };
         if record.is_guest {
             let request = format!("{:032x}", record.request_hash);
-            let is_done = self.end_guest_claim(record, &GuestFormat(format)).await?;
+            let is_done = self.end_guest_claim(record).await?;
             return Ok(EditBase { version: None, finished: is_done.then_some(request) });
         }
         let record = self.usable(record)?;
         let history = self.history(record.id).await?;
         // A base that is its own successor is being handed over.
         if history.incoming == Some(history.current) {
-            return self
-                .remove_as_guest(record, &GuestFormat(format))
-                .await
-                .map(|()| EditBase::default());
+            return self.remove_as_guest(record).await.map(|()| EditBase::default());
         }
         let (current, mut finished) = (history.incoming.unwrap_or(history.current), None);
         if history.incoming.is_some() {
             let update = self.update_record(current).await;
             if !self.finish_or_give_up(current, false, format).await? {
-                return self
-                    .remove_as_guest(record, &GuestFormat(format))
-                    .await
-                    .map(|()| EditBase::default());
+                return self.remove_as_guest(record).await.map(|()| EditBase::default());
             }
             finished = update.ok().map(|update| format!("{:032x}", update.request_hash));
         }
@@ -183,7 +174,7 @@ impl Destination {
         let apply = async {
             match &patch.base {
                 Some(version) => Box::pin(self.apply_to_result(version, patch, format)).await,
-                None => Box::pin(self.apply_as_guest(patch, &GuestFormat(format))).await,
+                None => Box::pin(self.apply_as_guest(patch)).await,
             }
         };
         self.with_edit_lock(apply).await.map_err(|error| self.for_editors(error))
