@@ -6,6 +6,9 @@
 
 **Cause.** By default the call is `source(files)`, in which each variable has the times of its own files.
 
-**Fix.** If the variables differ in a coordinate, each file is opened by itself and they are joined as in xarray. That needs a list or a plain local glob. Any other pattern is then refused, at first with a false reason (independent testing, m55). Finding that out costs one more look at the files' metadata, if they have several variables.
+**Tried, and undone.** Such files were opened one by one, and joined as in xarray. Independent testing showed that this bypassed the checks of a source: a missing file passed (m61), means were joined with maxima (m62), and URLs were refused for a false reason (m55).
 
-**Test.** `test_open_mfdataset_pads_a_variable_to_the_times_of_the_others`.
+**Fix.** They are refused, with the choice of `join="outer"` or `source`. Finding that out costs one more look at the files' metadata, if they have several variables.
+`join="outer"` had the hole of m61 before, since its check of the times planned all variables together. It now plans each by itself if they differ.
+
+**Tests.** `test_open_mfdataset_asks_whether_to_pad_a_variable_to_the_times_of_the_others` and the one after it.

@@ -124,10 +124,17 @@ def test_no_variable_gets_the_cell_methods_of_another(u):
     assert "maximum" not in xr.open_zarr("out").means.cell_methods
 
 
-def test_weights_are_applied_although_a_larger_variable_has_no_grid(u, folder):
+@pytest.mark.parametrize("flag", ["--regrid-weights={}/weights.nc", "--regrid=30"])
+def test_weights_are_applied_although_a_larger_variable_has_no_grid(flag, u, folder):
     xr.Dataset({"u": u, "plants": (("time", "kind"), np.ones((2, 999)))}).to_netcdf("in.nc")
-    command("run", "in.nc", "out", f"--regrid-weights={folder}/weights.nc")
+    command("run", "in.nc", "out", flag.format(folder))
     assert xr.open_zarr("out").u.shape == (2, 6, 12)
+
+
+def test_regions_pass_over_a_larger_variable_without_a_grid(u):
+    xr.Dataset({"u": u, "plants": (("time", "kind"), np.ones((2, 999)))}).to_netcdf("in.nc")
+    command("run", "in.nc", "out", "--regions=zone=masks.nc")
+    assert xr.open_zarr("out").u.dims == ("time", "zone")
 
 
 def test_a_variable_on_a_second_grid_does_not_get_the_targets_labels(u):

@@ -249,13 +249,19 @@ def test_a_restart_may_count_anew_and_name_a_geographic_system(tmp_path):
     xr.testing.assert_equal(join(tmp_path, files), data.assign_coords(n=("time", [0, 1, 2, 1, 2])))
 
 
-def test_open_mfdataset_pads_a_variable_to_the_times_of_the_others(tmp_path):
+def test_open_mfdataset_asks_whether_to_pad_a_variable_to_the_times_of_the_others(tmp_path):
     data = weather(8, (2, 2))
     files = write_files(tmp_path, [data, data.rename(t2m="u").isel(time=slice(4, None))]) / "*.nc"
+    for paths in (files, f"file://{files}"):
+        with pytest.raises(gridshift.RequestRefused, match='join="outer"'):
+            gridshift.open_mfdataset(paths)
     expected = xr.open_mfdataset(str(files), join="outer", compat="no_conflicts")
-    xr.testing.assert_equal(gridshift.open_mfdataset(files)["u"][3:6].compute(), expected["u"][3:6])
-    xr.testing.assert_equal(gridshift.open_mfdataset(files).compute(), expected)
-    with pytest.raises(gridshift.RequestRefused, match="only listed files"):
-        gridshift.open_mfdataset(f"file://{files}")
-    with pytest.raises(gridshift.RequestRefused, match="exact"):
-        gridshift.open_mfdataset(files, join="exact")
+    xr.testing.assert_equal(gridshift.open_mfdataset(files, join="outer").compute(), expected)
+
+
+def test_an_outer_join_notices_a_missing_file_although_the_variables_differ(tmp_path):
+    data = weather(50, (2, 2))
+    parts = [data.isel(time=slice(start, start + 10)) for start in (0, 10, 30, 40)]
+    files = write_files(tmp_path, [*parts, parts[0].rename(t2m="u")]) / "*.nc"
+    with pytest.raises(gridshift.RequestRefused, match='time_gaps="allow"'):
+        gridshift.open_mfdataset(files, join="outer")

@@ -110,7 +110,13 @@ def _weighted(nodes: Sequence[Node], request: Mapping[str, Any]) -> Node:
     Each operator applies to all arrays of its input, so the steps of one serve them all.
     """
     schema = _Schema(request["source"], nodes[-1])
-    for name in sorted(schema.sizes, key=lambda name: -math.prod(schema.sizes[name].values())):
+    names = sorted(schema.sizes, key=lambda name: -math.prod(schema.sizes[name].values()))
+    for name in names:
+        # Only given weights do without latitudes.
+        if not (request["regrid_weights"] or request["region_weights"]) and name != names[-1]:
+            own = schema.grid_variables([name])
+            if own is not None and Grid.find(own) is None:
+                continue
         variable = Variable(request["source"], nodes[-1], name, tuple(schema.sizes[name]))
         if (node := _regridded(variable, schema, request)) is None:
             from gridshift.api.grid_files import weighted

@@ -6,6 +6,7 @@ import functools
 import glob
 import itertools
 import os
+import warnings
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
@@ -119,13 +120,12 @@ def open_mfdataset(
     if combine == "by_coords" and not preprocess and of_concat.items() <= _AS_A_SOURCE.items():
         joined = source(paths, **options)
         joined = _with_the_earliest_copies(joined) if "compat" in of_concat else joined
-        if not _has_other_labels_in_some_variables(joined):
-            return joined
-        if isinstance(paths, str | os.PathLike) and not _is_local_glob(paths):
+        if reason := _disagreement_of_variables(joined):
             raise RequestRefused(
-                "the variables have different labels, and only listed files can be joined so\n"
-                "  Give the files as a list. In gridshift.source each variable keeps its own."
+                f'{reason}\n  Pass join="outer" to pad them as xarray does, or use '
+                "gridshift.source, in which each keeps its own."
             )
+        return joined
     if isinstance(paths, str | os.PathLike):
         pattern, paths = paths, sorted(glob.glob(os.path.expanduser(paths)))
         if not paths:
@@ -144,17 +144,17 @@ def open_mfdataset(
     return combine_nested(opened(paths, len(_dims_of(concat_dim))), concat_dim, **of_concat)
 
 
-def _has_other_labels_in_some_variables(opened: Dataset) -> bool:
-    """Whether the files of two variables differ in a coordinate. In a source each keeps its own."""
+def _disagreement_of_variables(opened: Dataset) -> str | None:
+    """How the labels of the variables differ, if they do. Refuses missing files among those."""
     try:
         _ = len(opened) > 1 and opened.sizes
     except RequestRefused as refusal:
-        return "differ in their coordinate" in str(refusal)
-    return False
-
-
-def _is_local_glob(pattern: Any) -> bool:
-    return len(glob.glob(os.path.expanduser(pattern))) > 1
+        if "differ in their coordinate" in (reason := str(refusal).splitlines()[0]):
+            for name in opened:  # They cannot be planned together.
+                if gap := refusal_for_times(opened[name].count):
+                    raise gap from None
+            return reason
+    return None
 
 
 def _with_the_earliest_copies(opened: Dataset) -> Dataset:
@@ -171,8 +171,15 @@ def _check_times(paths: list[Any], options: Mapping[str, Any]) -> None:
 
     Any other reason not to join them may be what `preprocess` or an option of `concat` is for.
     """
-    if refusal := refusal_for_times(lambda: source(paths, **options).count()):
+    opened = functools.cache(lambda: source(paths, **options))
+    if refusal := refusal_for_times(lambda: opened().count()):
         raise refusal
+    try:
+        with warnings.catch_warnings(action="ignore"):
+            joined = opened()
+    except (RequestRefused, TypeError, ValueError):
+        return
+    _disagreement_of_variables(joined)
 
 
 def combine_nested(datasets: Any, concat_dim: Any, **options: Any) -> Any:
