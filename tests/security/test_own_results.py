@@ -559,9 +559,13 @@ def test_without_the_cluster_nothing_is_changed_before_a_repeaters_eyes(site, co
     assert site.shell("ada", site.binary, "edit", dest).returncode == 0
 
 
-def test_a_teams_member_who_repeats_a_request_holds_up_no_edit(site, common):
+@pytest.mark.parametrize("sees_claim", [True, False], ids=["later", "at the same moment"])
+def test_a_teams_member_who_repeats_a_request_holds_up_no_edit(site, common, sees_claim):
     site.do("ada", "share", dest := common / "private.zarr", f"group:{UIDS['bo']}")
+    mode = (claim := dest / "__gridshift/claim.json").stat().st_mode
+    claim.chmod(mode if sees_claim else 0o600)
     site.do("bo", "run", site.era, dest, *MEAN)
+    claim.chmod(mode)
     assert site.shell("ada", site.binary, "edit", dest).returncode == 0
 
 

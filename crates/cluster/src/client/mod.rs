@@ -100,6 +100,12 @@ impl Client {
     ) -> Result<Submitted, Error> {
         let (mut passes, mut is_overtaken) = (Vec::new(), false);
         passes.extend(self.pass_of(&submission.dest).await);
+        if self.has_token {
+            let groups = rustix::process::getgroups().unwrap_or_default().into_iter();
+            passes.extend(
+                groups.chain([rustix::process::getegid()]).map(|gid| u64::from(gid.as_raw())),
+            );
+        }
         loop {
             let submitting = self.submit_once(submission.clone(), replaced.clone(), passes.clone());
             let outcome = Box::pin(submitting).await;

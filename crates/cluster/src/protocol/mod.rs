@@ -113,7 +113,8 @@ pub(crate) enum ClientRequest {
 pub(crate) struct Account {
     /// The user id that is to be let into DEST. Nothing proves it.
     pub uid: u32,
-    /// The [passes](gridshift_storage::Destination::pass) of some results that the account can read.
+    /// The [passes](gridshift_storage::Destination::pass) of some results that the account can read,
+    /// and the ids of its groups, which stand in for the pass of a DEST that did not exist yet.
     pub passes: Vec<u64>,
 }
 

@@ -88,11 +88,13 @@ impl Destination {
     }
 
     /// Lets the account `uid` read these values of the result, unless it has shown by one of its
-    /// `passes` that it can.
+    /// `passes` that it can. The id of a group that may read counts too: a false one only forfeits access.
     pub async fn admit_repeater(&self, uid: u32, passes: Vec<u64>) -> Result<()> {
         let admit = move |root: &OpenRoot, id| {
             let (folder, mut audience) = (root.open_folder()?, Audience::read(root, id)?);
-            if passes.contains(&Audience::pass(root, id)?) {
+            let is_member =
+                acl::reading_groups(&folder)?.into_iter().any(|gid| passes.contains(&gid.into()));
+            if is_member || passes.contains(&Audience::pass(root, id)?) {
                 return Ok(());
             }
             acl::add_guest(&folder, uid, |named| {

@@ -334,6 +334,18 @@ pub(super) fn writers(folder: &File) -> io::Result<Vec<u32>> {
     Ok(Acl::of(folder)?.0.into_iter().filter_map(may_write).collect())
 }
 
+/// The groups that may read the result in `folder`.
+pub(crate) fn reading_groups(folder: &File) -> io::Result<Vec<u32>> {
+    let owning = folder.metadata()?.gid();
+    let group = |(subject, permissions): (Subject, u16)| match subject {
+        _ if permissions & READ != READ => None,
+        OWNING_GROUP => Some(owning),
+        (NAMED_GROUP, gid) => Some(gid),
+        _ => None,
+    };
+    Ok(Acl::of(folder)?.0.into_iter().filter_map(group).collect())
+}
+
 /// Whether every account may read the result in `folder`.
 pub(crate) fn is_open_to_all(folder: &File) -> io::Result<bool> {
     Ok(folder.metadata()?.mode() as u16 & READ == READ)
