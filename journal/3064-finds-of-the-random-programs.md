@@ -12,6 +12,7 @@
 | 520000 | A variable that was renamed to a former coordinate's name became a coordinate. | The bounds still listed that name. The writer takes it out. | `test_a_variable_with_the_name_of_a_former_coordinate_is_no_coordinate` |
 | 520011 | A Dataset or a concatenation lost a coordinate in a later reduction. | As in [2376](2376-coordinate-of-a-third-operand.md), but the conflict lay within another variable or part. The same fix applies there. | `test_a_coordinate_outlasts_the_conflict_within_another_variable_or_part` |
 | 550082 | `rename` refused the name of a coordinate that a conflict had removed. | The same. | `test_the_name_of_a_coordinate_that_a_conflict_has_removed_is_free` |
+| 630068 | A scalar coordinate was lost after a conflict with a squeezed step. | Only a step that was selected as a scalar made Python look for conflicts. | `test_the_scalar_of_a_squeezed_step_outlasts_a_conflict` |
 | 590201 | Grouped arithmetic kept a coordinate as a scalar, which xarray repeats along time. | The same, for a grouped operand. | `test_grouped_arithmetic_repeats_a_scalar_that_a_conflict_had_removed` |
 | 590183 | Joining dates over 292 years apart ended in an `OverflowError`. | xarray subtracts them as nanoseconds. Such labels are encoded from microseconds. | `test_neighbouring_dates_may_be_three_centuries_apart` |
 | 550002 | `min` of booleans with `skipna=False` was float32. | It always got a mask. It now has one only if its input has. | `test_an_extreme_of_booleans_that_skips_nothing_is_boolean_unless_one_is_missing` |

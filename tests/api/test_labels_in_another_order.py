@@ -396,3 +396,11 @@ def test_the_date_of_an_extreme_is_right_if_only_a_later_operand_has_bounds(tmp_
     for total in (bare + bounded, bounded + bare):
         assert total.idxmax("time").values == np.datetime64("2001-01-02")
         assert total.resample(time="YS").idxmax("time").values == np.datetime64("2001-01-02")
+
+
+def test_the_scalar_of_a_squeezed_step_outlasts_a_conflict(tmp_path):
+    x = xr.DataArray([1.0, 2], {"time": [0, 1], "run": ("time", [5, 6])}, "time", "x")
+    x.to_zarr(tmp_path / "in")
+    lazy = gridshift.source(tmp_path / "in").x
+    step = lazy.isel(time=[1]).squeeze()
+    assert ((step - lazy) + step).sum("time").compute().run == 6

@@ -174,7 +174,10 @@ def without_lost_coordinates(operand: Any, operands: Sequence[Any]) -> Any:
     others = [own for own in operands if own is not operand and hasattr(type(own), "coords")]
     nodes = with_all_inputs(variable.node for variable in operand._written.values())
     has_other_coordinates = len({node.opened for node in nodes} - {None}) > 1 or any(
-        node.fields.get("coordinate_dims") or node.fields.get("squeeze") for node in nodes
+        node.fields.get("coordinate_dims")
+        or node.fields.get("squeeze")
+        or "squeeze" in node.fields.get("change", ())
+        for node in nodes
     )
     if not (
         others

@@ -232,10 +232,10 @@ def listed_types(expected, history):
         or (dtype == "bool" and re.search(PICKS, text)),
         "uint64": "construct(" in text,
         "float64": dtype.kind == "O" or re.search(PICKS if dtype.kind == "b" else REDUCES, text),
-        # Booleans with gaps, and a covariance of float32 that has met float32.
+        # Booleans with gaps, a covariance that has met float32, and the float64 model of an index.
         "float32": dtype in (object, "float16")
         or (had_booleans and is_whole)
-        or (dtype == "float64" and "cov(" in text),
+        or (dtype == "float64" and re.search(r"cov\(|index\(", text)),
     }
     return [dtype, *(name for name, is_allowed in allowed.items() if is_allowed)]
 
