@@ -9,6 +9,7 @@
 **Fix.** One rule: a period is added only if the source still has the values that the other files were made of.
 Each file records, for each day of its input, a sum of the hashes of the values with their dates and cells. That does not depend on chunks, and one other value changes it.
 Where the type or the packing differs, a sum with pseudo-random weights must agree within the rounding. A source that covers the same time with other steps is other data too. The first version missed that if some steps of each day were the same, as with daily values after 6-hourly ones (independent testing, m51).
+A day whose chunks have since been deleted or damaged is not compared; the first version missed that for integers (m57).
 Two baselines are equal if the values that they were made of are, whatever their tiles.
 
 | Option | |

@@ -1,6 +1,7 @@
 """The files of one `NAME_{year}.nc` hold one computation, of one data set."""
 
 import shutil
+from pathlib import Path
 
 import numpy as np
 import pandas as pd
@@ -8,6 +9,7 @@ import pytest
 import xarray as xr
 
 import gridshift
+import support
 from support.data.archives import weather, write
 
 YEARS = weather(1096)
@@ -218,6 +220,13 @@ def test_other_data_with_fewer_steps_a_day_add_no_year(store, add):
     assert add(store("in.zarr", hours.sel(time=slice("2019-12-31 12:00", None))).sel(time="2020"))
 
 
+@pytest.mark.parametrize("harm", [Path.unlink, lambda chunk: chunk.write_bytes(b"damaged")])
+def test_an_earlier_chunk_of_integers_may_be_lost(tmp_path, store, add, harm):
+    assert add(store("in.zarr", YEARS.fillna(1).astype("i2"), time=100).sel(time="2019"))
+    harm(tmp_path / "in.zarr/t2m/c/1/0/0")
+    assert add(gridshift.source(tmp_path / "in.zarr").t2m.sel(time="2020"))
+
+
 def test_of_a_large_input_evenly_spread_chunks_are_compared(store, add):
     def means(year, value, **chunks):
         values = np.broadcast_to(float(value), (731, 300, 400))
@@ -240,3 +249,11 @@ def test_an_equal_baseline_of_a_large_input_in_other_tiles_adds_a_year(store, ad
 
     add(anomalies("2020-01-01", time=17))
     assert add(anomalies("2021-01-01", time=732, y=10))
+
+
+def test_joined_members_keep_the_recipe_that_0_7_0_gave_them(tmp_path):
+    source = "synth://?years=2019..2020&grid=4x8"
+    year = gridshift.source(source).t2m.sel(time="2020")
+    gridshift.concat([year, year + 1], "member").plan().save(plan := tmp_path / "plan.json")
+    found = support.gridshift("schema", source, "--recipes", f"--plan={plan}")
+    assert "200a4bbd9b71f968c0fa113d24f288e6" in found["recipes"]

@@ -10,6 +10,7 @@ use std::{
     ops::Range,
 };
 
+use gridshift_failure::{Failure, FailureKind};
 use gridshift_grid::{AxisChunks, Dataset, Encoding, Input, Period, Region, Times, index::length};
 use gridshift_plan::{AbsentChunks, PhysicalPlan, split_qualified_name};
 use gridshift_storage::{StoreProvider, Version};
@@ -66,14 +67,17 @@ struct Digest {
     projection: f64,
     /// The squares of the most by which storing may have changed each value.
     rounding: f64,
-    #[serde(skip)]
+    /// Whether a chunk was absent or damaged.
+    #[serde(default)]
     lacks_chunks: bool,
 }
 
 impl Digest {
     /// Whether `now` has the same values. `None` if either has none, or the source has lost some.
     fn agrees_with(&self, now: &Self) -> Option<bool> {
-        if self.count == 0 || now.count == 0 || now.lacks_chunks && now.count < self.count {
+        // An absent chunk of integers reads as a number, and a sparse store always lacks some.
+        let has_lost = now.lacks_chunks && (!self.lacks_chunks || now.count < self.count);
+        if self.count == 0 || now.count == 0 || has_lost && self.checksum != now.checksum {
             return None;
         }
         let tolerance = MAX_ROUNDINGS * (self.rounding.sqrt() + now.rounding.sqrt());
@@ -373,12 +377,20 @@ fn read(
             // Readers write whole elements, so the buffer is aligned for the widest.
             let mut words = vec![0_u64; len.div_ceil(8)];
             let bytes = &mut bytemuck::cast_slice_mut(&mut words)[..len];
-            let versions = read_chunks(&*source, std::slice::from_ref(&input), bytes, len)?;
+            let state = match read_chunks(&*source, std::slice::from_ref(&input), bytes, len) {
+                Ok(versions) if versions == [Version::ABSENT] => ChunkState::Absent,
+                Ok(_) => ChunkState::Sound,
+                // A job reports the damage, if it needs this chunk.
+                Err(error) if Failure::from(&error).kind == FailureKind::CorruptInput => {
+                    ChunkState::Damaged
+                }
+                Err(error) => return Err(error),
+            };
             let packing = match &array {
                 SourceArray::NetCdf(files) => files.array.packing_of(&input.region),
                 _ => None,
             };
-            let values = Stored::new(encoding, packing, versions == [Version::ABSENT]);
+            let values = Stored::new(encoding, packing, state);
             let tag = part.outer.iter().fold(Tag::default(), Tag::plus);
             values.add(bytes, (&slabs, &input.region.0), tag, &mut digests);
         }
@@ -391,22 +403,30 @@ fn span_of(indices: &[(u64, Tag)]) -> Range<u64> {
     all().min().unwrap_or(0)..all().max().map_or(0, |last| last + 1)
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum ChunkState {
+    Sound,
+    /// Its elements are the fill value.
+    Absent,
+    Damaged,
+}
+
 /// How the values of one chunk are stored.
 struct Stored<'a> {
     encoding: &'a Encoding,
     packing: u64,
     /// The distance of two neighbouring values, if they are packed into integers.
     step: f64,
-    is_absent: bool,
+    state: ChunkState,
 }
 
 impl<'a> Stored<'a> {
     /// `own` is the packing of the chunk's file, if the reader has already unpacked it.
-    fn new(encoding: &'a Encoding, own: Option<&Encoding>, is_absent: bool) -> Self {
+    fn new(encoding: &'a Encoding, own: Option<&Encoding>, state: ChunkState) -> Self {
         let Encoding { dtype, scale, offset, .. } = own.unwrap_or(encoding);
         let described = serde_json::json!([dtype, scale, offset, encoding.decoded]).to_string();
         let step = scale.filter(|_| !dtype.is_float()).unwrap_or(0.0).abs();
-        Self { encoding, packing: xxh3_64_with_seed(described.as_bytes(), 0), step, is_absent }
+        Self { encoding, packing: xxh3_64_with_seed(described.as_bytes(), 0), step, state }
     }
 
     /// Adds the elements in `slabs` to the digests of their days. `bytes` has the elements of the ranges `held`.
@@ -428,8 +448,8 @@ impl<'a> Stored<'a> {
     }
 
     fn add_value(&self, value: f64, place: u64, digest: &mut Digest) {
-        digest.lacks_chunks |= self.is_absent;
-        if value.is_nan() {
+        digest.lacks_chunks |= self.state != ChunkState::Sound;
+        if value.is_nan() || self.state == ChunkState::Damaged {
             return;
         }
         digest.count += 1;

@@ -40,7 +40,7 @@ use crate::{
 
 const DAY_NANOS: i128 = 86_400_000_000_000;
 /// The fields of operators that change no value, or whose effect is hashed in another way.
-const UNHASHED_FIELDS: [&str; 17] = [
+const UNHASHED_FIELDS: [&str; 18] = [
     "input",
     "inputs",
     "variables",
@@ -58,6 +58,7 @@ const UNHASHED_FIELDS: [&str; 17] = [
     "order",
     "squeeze",
     "repeats_scalars",
+    "is_total",
 ];
 
 /// The recipes of `plan` on `source`. There are none if the result has no dates, or if a function
@@ -87,15 +88,17 @@ pub fn recipes(
         time: &time.dim,
         time_names,
         own_year: None,
+        weighs_step_by_step: true,
     };
     let steps = fixed.steps(&written);
     let years: BTreeSet<_> = steps.iter().flat_map(Steps::iter).map(Step::year).collect();
     let moving = Hasher { own_year: years.first().copied().filter(|_| years.len() == 1), ..fixed };
-    let hashes = [fixed, moving].into_iter().filter_map(|hasher| hasher.of_plan(source));
+    let earlier = Hasher { weighs_step_by_step: false, ..moving };
+    let hashes = [fixed, moving, earlier].into_iter().filter_map(|hasher| hasher.of_plan(source));
     Ok(hashes.map(|hash| format!("{hash:032x}")).collect())
 }
 
-/// Hashes a plan in one of the two ways.
+/// Hashes a plan in one of those ways.
 #[derive(Clone, Copy)]
 struct Hasher<'a> {
     graph: &'a Graph<'a>,
@@ -108,6 +111,8 @@ struct Hasher<'a> {
     time_names: &'a BTreeSet<&'a String>,
     /// If set, a baseline of at most a year that ends in this year is hashed relative to it.
     own_year: Option<i64>,
+    /// Whether sparse weights and concatenations leave out their times, which those of 0.7.0 hashed (journal 3110).
+    weighs_step_by_step: bool,
 }
 
 impl<'a> Hasher<'a> {
@@ -323,6 +328,9 @@ impl<'a> Hasher<'a> {
             | Operator::Pick(_)
             | Operator::Lookup(_) => Vec::new(),
             Operator::Map(map) if !map.by_position.iter().any(is_time) => hiding_time(),
+            Operator::Concat(_) | Operator::SparseWeights(_) if !self.weighs_step_by_step => {
+                inputs.clone()
+            }
             Operator::Concat(concat) if !is_time(&concat.dim) => hiding_time(),
             Operator::SparseWeights(weights)
                 if !weights
