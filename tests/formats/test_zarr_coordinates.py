@@ -279,3 +279,11 @@ def test_a_scalar_of_zero_within_its_bounds_is_read(tmp_path, cluster):
     assert not (tmp_path / "in/depth/c").exists()
     cluster.run(tmp_path / "in", tmp_path / "out")
     assert xr.open_zarr(tmp_path / "out")["depth"] == 0
+
+
+@pytest.mark.xfail(reason="`coords` widens the labels, and not the number", raises=AssertionError)
+def test_an_expression_compares_a_label_in_its_own_precision(tmp_path):
+    data = xr.Dataset({"a": ("lat", [1.0, 1, 1])}, {"lat": np.array([0.1, 0.3, 0.5], "f4")})
+    data.to_zarr(tmp_path / "in")
+    gridshift("run", tmp_path / "in", tmp_path / "out", "--expr=b=a * (coords.lat <= 0.3)")
+    assert xr.open_zarr(tmp_path / "out")["b"].values.tolist() == [1, 1, 0]
