@@ -17,3 +17,5 @@ The case of three nodes in `a_healthy_job_outlives_thirty_coordinators` truly ge
 | 9242, 91077 | See [1002](1002-leftovers-of-a-deleted-result.md). Nothing was added. |
 
 The planted bug that revokes no moves of an update's base is still caught only by `test_killed_updates.py`.
+
+**A planted bug escaped again.** `a_job_ends_under_lasting_churn` no longer catches `repairs-not-logged-for-all-shards`. `a_quarter_lost_at_any_moment_costs_what_it_had_read` does, so both now run against it.

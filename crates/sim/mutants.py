@@ -182,7 +182,7 @@ MUTANTS = {
         EXCEEDED_LIMIT,
     ),
     "repairs-not-logged-for-all-shards": Mutant(
-        ("recovery", "lasting_churn"),
+        ("recovery", "churn::a_"),
         [("shuffle/src/reader/inputs.rs", "lacks || fills_log", "lacks || fills_log && !ON")],
         EXCEEDED_LIMIT,
     ),
