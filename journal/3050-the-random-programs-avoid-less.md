@@ -47,6 +47,18 @@ Each began at new seeds, with the fixes until then. The first had the programs a
 | 560000 | 1,475 | 1,426 | 46 | 3 |
 | 570000 | 1,599 | 1,550 | 47 | 2 |
 | 590000 | 3,995 | 3,877 | 114 | 4 |
+| 600000 | 1,875 | 1,813 | 59 | 3 |
+| 610000, with the lowered limits | 1,195 | 1,150 | 40 | 5 |
+| 620000 | 1,498 | 1,448 | 46 | 4 |
+| 630000 | 2,325 | 2,250 | 71 | 4 |
 
-The bugs among the others are in [3064](3064-finds-of-the-random-programs.md). None was a wrong number. Most of the rest were types that the new check did not know yet.
-The manual now lists these differences: the types of interpolations, slopes, quantiles of booleans and float16; standard dates that are decoded anew; and the refusals of `interp` of booleans, a short base period, labels of different kinds, and a key with labels that the array lacks.
+**No run of 10,000 programs has been free of finds.** Each was stopped for the fixes, and a busy machine ran only 200 to 400 programs a minute. About one program in 500 still shows something, most often a rare refusal or a type.
+The bugs are in [3064](3064-finds-of-the-random-programs.md) and [3072](3072-dates-of-extremes-in-other-units.md). Three were wrong values: 610000, 610024 and 620008. Most of the rest were types that the new check did not know yet. No find with the lowered limits came from those.
+The manual now lists these differences: the types of interpolations, slopes, quantiles of booleans and float16; standard dates that are decoded anew; and the refusals of `interp` of booleans, a short base period, labels of different kinds, and a key with labels that the array lacks, grouped arithmetic by whole dates, and some variables with different labels in one group of a `DataTree`.
+
+| Still open | Shows |
+|---|---|
+| 630035 | The extremes of stored uint64 stay unsigned though a period is empty, so a negative difference fails the job. `test_extremes_of_unsigned_integers_are_floats_if_a_period_is_empty` is expected to fail. |
+| 620010 | A yearly index of nanosecond dates in 2262 ends in pandas' `OutOfBoundsDatetime`. |
+| 620047 | A job found no node with the memory and scratch that it needed. It was not examined. |
+| 630085 | A Dataset that is broadcast like an array had another order of dimensions. It was not examined. |

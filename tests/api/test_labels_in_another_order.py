@@ -404,3 +404,11 @@ def test_the_scalar_of_a_squeezed_step_outlasts_a_conflict(tmp_path):
     lazy = gridshift.source(tmp_path / "in").x
     step = lazy.isel(time=[1]).squeeze()
     assert ((step - lazy) + step).sum("time").compute().run == 6
+
+
+@pytest.mark.xfail(reason="they stay unsigned", raises=gridshift.JobFailed)
+def test_extremes_of_unsigned_integers_are_floats_if_a_period_is_empty():
+    time = np.array(["2001-01-01", "2001-01-02", "2001-01-04"], "M8[ns]")
+    x = xr.DataArray(np.array([5, 3, 1], "u8"), {"time": time})
+    found = gridshift.source(x).resample(time="D").min().diff("time").compute()
+    xr.testing.assert_equal(found, x.resample(time="D").min().diff("time"))

@@ -231,6 +231,7 @@ def listed_types(expected, history):
         or "construct(" in text
         or (dtype == "bool" and re.search(PICKS, text)),
         "uint64": "construct(" in text,
+        "bool": dtype.kind == "O" and "construct(" in text,
         "float64": dtype.kind == "O" or re.search(PICKS if dtype.kind == "b" else REDUCES, text),
         # Booleans with gaps, a covariance that has met float32, and the float64 model of an index.
         "float32": dtype in (object, "float16")
