@@ -1283,3 +1283,108 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [2900](2900-tests-that-hid-faults.md) Tests that hid faults, read again
 - [2901](2901-limits-that-were-bugs.md) Known issues that had become limits, and pages that disagreed
 - [2902](2902-changed-tests-of-0-8-0-read-again.md) The last changes to tests before 0.8.0, read again
+
+## Further bugs of edits, updates and repositories
+
+- [3000](3000-a-correction-passed-for-other-units.md) A correction was refused as "other units"
+- [3001](3001-a-thousand-rounds-of-writers.md) A running correction passed for an interrupted one
+- [3002](3002-manifests-of-coordinates.md) A garbage collection deleted the coordinates of a new snapshot, and an update did not mend lost manifests
+- [3003](3003-an-edit-on-a-store-that-is-gone.md) An edit hung for minutes on a store that was gone
+- [3004](3004-spare-links-of-edits.md) A garbage collection took a displaced append for good
+- [3005](3005-markers-of-two-deleters.md) With two deleters, a stalled marker still destroyed a later chunk
+- [3006](3006-a-deletion-beside-an-overwrite.md) A deletion beside an overwrite left a broken result
+- [3008](3008-one-silent-dest-held-up-others.md) One silent DEST held up the fencing of all others
+- [3009](3009-missing-values-and-a-valid-range.md) A store with a valid range refused missing values
+- [3010](3010-edits-and-other-groups.md) An append to a group was invisible, and one at the root broke its tree
+- [3011](3011-longer-chunks-of-coordinates.md) The longer chunks of coordinates blocked the update of a repository of 0.7.0
+- [3012](3012-attributes-after-a-killed-edit.md) Recovering a killed edit spoiled `.zmetadata`
+- [3013](3013-readers-beside-an-append.md) A running append made jobs on its store fail at random
+- [3014](3014-auxiliary-labels.md) A misplaced region overwrote other dates
+- [3015](3015-a-gap-that-has-moved.md) The first update of a result of 0.7.0 missed a gap that had moved
+- [3016](3016-a-restored-job-committed-twice.md) A job that was restored from a backup committed its snapshot again
+- [3017](3017-what-stays-open-about-stored-data.md) Known issues about stored data that stay
+
+## Further bugs of expressions, regridding and functions
+
+- [3050](3050-the-random-programs-avoid-less.md) The random programs avoid less, and compare more
+- [3051](3051-interp-and-roll-across-a-missing-file.md) `interp` and `roll` crossed a missing file
+- [3052](3052-lone-rows-or-a-coarser-part.md) `regrid` guessed whether long steps are gaps
+- [3053](3053-a-telescoping-grid.md) A telescoping grid was NaN beyond its fine belt
+- [3054](3054-a-mesh-without-bounds.md) `regions` counted the cells of a mesh alike
+- [3055](3055-weights-for-a-slightly-shifted-grid.md) Weights for a slightly shifted grid
+- [3056](3056-open-mfdataset-and-other-times.md) A variable of `open_mfdataset` kept its own times
+- [3057](3057-any-after-empty-periods.md) `any` was float32 after empty periods
+- [3058](3058-gaps-that-are-not-crossed.md) A missing file was refused though it was filled in, or not selected
+- [3059](3059-spawned-generators.md) Spawned generators gave blocks the same numbers
+- [3060](3060-cached-was-taken-for-a-setting.md) A module's `__cached__` was taken for a setting
+- [3061](3061-the-rest-of-the-checks-of-functions.md) `reduce` missed a function that fills a rare gap from other cells
+- [3062](3062-a-saved-mean-of-all-dimensions.md) A saved reduction of all dimensions left one on another archive
+- [3063](3063-regions-beside-a-series.md) `--regions` refused a file that also has a time series
+- [3064](3064-finds-of-the-random-programs.md) Small finds of the random programs
+- [3065](3065-one-variable-served-all.md) The largest variable's steps were applied to all
+- [3066](3066-valid-range-of-masks.md) Masks and weights of regions ignored their valid range
+- [3067](3067-masks-on-other-cells.md) Masks were matched by position, against their own latitudes
+- [3068](3068-stations-as-a-target.md) Stations as a target lost their names, or were refused
+- [3069](3069-a-saved-regridding.md) A saved `--regrid` ran on another grid
+- [3070](3070-staggered-grids.md) No variable of a file with staggered grids could be regridded
+- [3071](3071-an-overwrite-after-a-killed-python.md) An overwrite was refused right after its Python was killed
+- [3072](3072-dates-of-extremes-in-other-units.md) `idxmax` gave dates in another operand's units
+
+## Further bugs of sources and NetCDF series
+
+- [3100](3100-a-series-knows-its-values.md) Sampled values let other data continue a series of NetCDF files
+- [3101](3101-more-series-in-another-calendar.md) Some loops over years were still refused after `convert_calendar`
+- [3102](3102-local-locks-of-a-netcdf-result.md) With local locks, two machines could write one NetCDF file at once
+- [3103](3103-default-fills-through-references.md) Through references, what NetCDF never wrote was read as data
+- [3104](3104-the-bounds-of-a-lost-scalar.md) A lost scalar read as 0, though its bounds excluded that
+- [3105](3105-the-rest-of-a-long-header.md) Small classic files with a long header were refused for extra bytes
+- [3106](3106-cell-methods-within-days.md) `time: maximum` could not be joined with `time: maximum within days`
+- [3107](3107-composites-and-summers-named-by-month.md) Composites of 16 days, and summers named by month, were taken for two sets of means
+- [3108](3108-stale-sources-that-no-reader-can-tell.md) Stale sources that no reader can tell from sound ones
+- [3109](3109-a-byte-order-mark.md) A byte order mark spoiled a plan, the stores' options and an AWS profile
+- [3110](3110-a-regridded-series-took-no-further-year.md) A regridded series of NetCDF files took no further year
+- [3111](3111-gaps-in-short-series.md) Two kinds of missing file passed in short series
+- [3112](3112-three-small-faults-in-reading.md) A comment in Latin-1, a glob of references, and a URL that was decoded twice
+
+## Further bugs of access
+
+- [3150](3150-a-repeater-read-later-updates.md) Whoever repeated a request could read the result's later updates
+- [3151](3151-the-operators-update-kept-readers.md) The operator's update of a user's result kept its readers
+- [3152](3152-a-job-read-what-was-shared-with-others.md) A job could read a result that was shared only with others
+- [3153](3153-no-overwrite-in-a-sticky-folder.md) In a sticky folder no user could overwrite their result
+- [3154](3154-only-the-first-token-counted.md) Only a job's first submission was checked for access
+- [3155](3155-a-forged-checkpoint-reached-the-cache.md) A forged checkpoint could reach the result cache
+- [3156](3156-the-view-key-crossed-the-network.md) The status page's key crossed the network in the clear
+- [3157](3157-intermediate-files-were-decoded-in-nodes.md) C code decoded a user's intermediate files inside the nodes
+- [3158](3158-delays-and-quotas-of-one-user.md) One user could delay others, and pass the quota of attachments
+- [3159](3159-a-functions-other-memory.md) A function's shared memory and subprocesses had no limit
+- [3160](3160-fuzzing-the-newer-parsers.md) Coverage-guided fuzzing of the newer parsers
+- [3161](3161-limits-of-security-that-stay.md) Limits of security that stay
+- [3162](3162-a-last-check-waited-for-a-function.md) A complete job never ended beside a waiting function
+
+## Further bugs of progress, and the simulation
+
+- [3200](3200-a-slow-read-was-taken-for-no-progress.md) A read that took minutes was taken for no progress
+- [3201](3201-the-simulation-checks-no-net-progress.md) The simulation excused "no net progress" too easily, and hid a wrong verdict
+- [3202](3202-periodic-checkpoints-of-sums.md) A periodic checkpoint of a mean kept nothing
+- [3203](3203-five-simulated-tests-traced.md) Five simulated tests that had been changed, traced
+- [3204](3204-tests-that-hid-faults.md) Three tests of the simulation that proved too little
+- [3205](3205-a-checkpoint-gave-chunks-to-another-request.md) A checkpoint gave finished chunks to another request
+- [3206](3206-what-stays-open-in-jobs.md) Lost work and waits that stay open
+- [3207](3207-a-job-avoided-its-only-large-node.md) A job avoided its only large node, and failed for lack of one
+- [3208](3208-every-member-left-the-reading-to-another.md) A job hung because every member left the reading to another
+- [3209](3209-a-heartbeat-for-the-last-coordinator.md) A coordinator at the address of the last one took work from its gangs
+
+## Further bugs of the operator's commands and of edits, and what the fixes cost
+
+- [3250](3250-down-returned-before-a-node-had-ended.md) `down` returned while a node was still exiting
+- [3251](3251-down-took-a-cut-off-machine-for-stopped.md) `down` took a machine that was cut off for stopped
+- [3252](3252-a-copy-answered-for-its-original.md) `status`, `plan` and `share` on a copy of CLUSTER reached the original
+- [3253](3253-a-test-of-tuning-depended-on-timing.md) A test of tuning depended on timing
+- [3254](3254-any-read-error-passed-for-a-marker.md) The check of updates accepted any read error
+- [3255](3255-a-stalled-node-outlived-down.md) A stalled node went on after `down`
+- [3256](3256-a-copy-passed-after-a-change-of-coordinator.md) A copy of CLUSTER passed once its original had another coordinator
+- [3257](3257-a-refused-update-left-an-earlier-one-half-installed.md) A refused update left an earlier one half installed
+- [3258](3258-an-amended-snapshot-ended-the-updates.md) An amended snapshot ended the updates of a repository
+- [3259](3259-a-region-could-not-mend-a-chunk.md) A region could not mend a chunk
+- [3260](3260-what-the-fixes-cost.md) What the fixes cost on everyday work
