@@ -1388,3 +1388,4 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [3258](3258-an-amended-snapshot-ended-the-updates.md) An amended snapshot ended the updates of a repository
 - [3259](3259-a-region-could-not-mend-a-chunk.md) A region could not mend a chunk
 - [3260](3260-what-the-fixes-cost.md) What the fixes cost on everyday work
+- [3300](3300-further-changed-tests-and-closures-read-again.md) Further changes to tests, and closed bugs, read again
