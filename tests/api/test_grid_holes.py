@@ -76,6 +76,19 @@ def test_the_uneven_steps_of_whole_grids_are_no_holes(steps):
     assert not holes(np.cumsum([0, *steps]), has_lone_rows=True).any()
 
 
+@pytest.mark.parametrize("method", ["bilinear", "nearest", "conservative"])
+@pytest.mark.parametrize("count", [2, 4, 7])
+def test_nothing_is_filled_between_lone_rows_at_alternating_distances(count, method):
+    lat = np.cumsum([-80.0] + [2] * 9 + [8, 10] * count)
+    ones = gridshift.source(xr.DataArray(np.ones((len(lat), 2)), {"lat": lat, "lon": [0.0, 1]}))
+    between = xr.Dataset(coords={"lat": [-50.0, -49], "lon": [0.0, 1]})
+    with pytest.raises(gridshift.RequestRefused, match='long_steps="gaps" or "cells"'):
+        ones.regrid(between, method)
+    assert ones.regrid(between, method, long_steps="cells").compute().notnull().all()
+    if method != "conservative":
+        assert ones.regrid(between, method, long_steps="gaps").compute().isnull().all()
+
+
 def test_a_hole_makes_no_holes_of_the_coarser_part_behind_it():
     centres = np.cumsum([0] + [0.25] * 9 + [9] + [1] * 9)
     assert np.flatnonzero(holes(centres)).tolist() == [9]

@@ -176,6 +176,21 @@ def test_masks_are_compared_by_their_latitudes_if_those_are_no_index(u):
         lazy.regions(north[::-1], 1)
 
 
+@pytest.mark.parametrize(("moved", "decimals"), [(2, 9), (10, 9), (10, 1)])
+def test_a_mask_with_a_few_stations_in_another_order_is_refused(moved, decimals):
+    lat, lon = np.random.default_rng(0).uniform(-60, 60, (2, 50))
+    places = {"lat": ("station", lat), "lon": ("station", lon)}
+    x = xr.DataArray(np.arange(50.0), places, "station")
+    lazy, north = gridshift.source(x), (x.lat > 0).astype(int).rename("north")
+    north = north.assign_coords(lat=x.lat.round(decimals), lon=x.lon.round(decimals))
+    expected = x.groupby(north.reset_coords(drop=True)).mean()
+    for unknown in (np.nan, 0):
+        same = north.assign_coords({name: north[name].where(x > 4, unknown) for name in places})
+        np.testing.assert_allclose(lazy.regions(same, 1).mean().compute(), expected)
+    with pytest.raises(gridshift.RequestRefused, match="other latitudes"):
+        lazy.regions(north[np.r_[np.roll(range(moved), 1), moved:50]], 1)
+
+
 @pytest.mark.parametrize("are_coordinates", [False, True])
 def test_stations_keep_their_names(are_coordinates, u):
     u.to_netcdf("in.nc")

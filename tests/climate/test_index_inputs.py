@@ -27,6 +27,20 @@ def test_time_may_have_any_name(cluster, index, dim):
     xr.testing.assert_equal(found, expected.rename(time="day"))
 
 
+@pytest.mark.parametrize("index", [climate.su, climate.txx, climate.gsl])
+@pytest.mark.parametrize("end", ["2262-02-10", "2262-04-11"])
+def test_an_index_takes_the_last_dates_in_nanoseconds(cluster, index, end):
+    daily = TMAX.assign_coords(time=xr.date_range(end=end, periods=TIME.size, unit="us"))
+    fine = daily.assign_coords(time=daily.time.astype("M8[ns]"))
+    expected, found = (
+        index(gridshift.source(own)).compute(cluster=cluster.location) for own in (daily, fine)
+    )
+    xr.testing.assert_equal(found, expected)
+    assert found.count() == 4
+    with pytest.raises(RequestRefused, match="nanoseconds"):
+        climate.su(gridshift.source(fine), freq="YE")
+
+
 def test_two_dimensions_of_dates_are_refused():
     forecasts = TMAX.rename(time="day").assign_coords(x=TIME[:2])
     with pytest.raises(RequestRefused, match="could be the time"):

@@ -254,6 +254,36 @@ def test_an_interpolation_bridges_no_missing_file(tmp_path):
     assert (allowed.interp(time=dates("2002-08", 9)).compute() == 1).all()
 
 
+@pytest.mark.parametrize("method", ["linear", "nearest", "ffill", "bfill"])
+def test_only_the_new_steps_within_a_missing_file_are_refused(tmp_path, method):
+    folder = quarters(tmp_path, lambda name: name not in ("2002-01", "2002-07"))
+    data, times = gridshift.source(folder), dates("2001-01-01", 4 * 1094, "6h")
+    move = "interp" if method == "linear" else "reindex"
+    allowed = getattr(gridshift.source(folder, time_gaps="allow"), move)(time=times, method=method)
+    assert (allowed.compute()["t2m"] == 1).all()
+    for given, expected in (data, allowed), (data["t2m"], allowed["t2m"]):
+        moved = getattr(given, move)(time=times, method=method)
+        for filled in (moved, moved.sel(time="2002-08"), moved.isel(time=[0, 1600], lat=0)):
+            with pytest.raises(gridshift.RequestRefused, match='time_gaps="allow"'):
+                filled.compute()
+        for kept in (slice("2001-01-01", "2001-12-30"), "2002-05", "2003"):
+            ours, theirs = (own.sel(time=kept).compute() for own in (moved, expected))
+            xr.testing.assert_identical(
+                ours.assign_attrs(history=""), theirs.assign_attrs(history="")
+            )
+        ours, theirs = (own.sel(time="2003").sum("time").compute() for own in (moved, expected))
+        xr.testing.assert_equal(ours, theirs)
+
+
+def test_a_reindexing_may_fill_one_step_or_its_tolerance_beside_a_missing_file(tmp_path):
+    t2m = gridshift.source(quarters(tmp_path, lambda name: name != "2002-01"))["t2m"]
+    assert (
+        t2m.reindex(time=dates("2001-01-01", 4 * 365, "6h"), method="ffill").compute() == 1
+    ).all()
+    near = t2m.reindex(time=ONES.time, method="nearest", tolerance="2D").compute()
+    assert (near.count("time") == 1095 - 90 + 4).all()
+
+
 def test_a_gap_in_a_year_that_is_left_out_is_not_crossed(tmp_path):
     t2m = gridshift.source(quarters(tmp_path / "a", lambda name: name != "2002-07"))["t2m"]
     years = t2m.sel(time=t2m.time.dt.year != 2002)

@@ -12,9 +12,10 @@ import xarray as xr
 from gridshift.api import cell_bounds, sparse
 from gridshift.api.expressions import call
 from gridshift.api.indexers import as_names
+from gridshift.api.missing_files import guards, long_steps_around
 from gridshift.api.operands import literal
 from gridshift.api.reindex import Reindexing, are_same
-from gridshift.api.time_axis import refusal_for_times, time_unit
+from gridshift.api.time_axis import as_numbers, time_unit
 from gridshift.api.variable import Aggregate, Variable
 from gridshift.errors import RequestRefused
 from gridshift.weights.matrix import Matrix, Stencil, linear, nearest, placed
@@ -59,9 +60,6 @@ class Interpolating(Reindexing):
         points: dict[str, Any] = {dim: _points(known, dim, at) for dim, at in wanted.items()}
         moved = {dim: at for dim, at in points.items() if not at.equals(known.variables[dim])}
 
-        for dim, at in moved.items():
-            self._check_bridges_no_missing_file(dim, _long_steps_around(at, known.variables[dim]))
-
         @functools.cache
         def matrix(group: tuple[str, ...]) -> Matrix:
             return _matrix(group, known, moved, self.sizes, method, extrapolates)
@@ -89,24 +87,11 @@ class Interpolating(Reindexing):
             name: coordinates[name] for name in coordinates.keys() & points.keys() - moved.keys()
         }
         bounds = cell_bounds.by_label(self, unmoved)
-        return pinned._each(interpolated)._with_coordinates(coordinates, bounds)
-
-    def _check_bridges_no_missing_file(self, dim: str, steps: np.ndarray) -> None:
-        """Refuses if files are missing within any of the `steps`, which are pairs of positions.
-
-        The planner knows the files, but not which elements a weight joins. It is asked about a
-        count over all the steps, and if it refuses that, about each half of them.
-        """
-        if not len(steps):
-            return
-        count = Aggregate([{"name": "count"}], (dim,))
-        ends = self.isel({dim: np.unique(steps)})
-        counts = ends._each(lambda it: it.aggregate(count) if dim in it.dims else it)
-        if refusal := refusal_for_times(lambda: counts):
-            if len(steps) == 1:
-                raise refusal
-            for half in np.array_split(steps, 2):
-                self._check_bridges_no_missing_file(dim, half)
+        result = pinned._each(interpolated)._with_coordinates(coordinates, bounds)
+        for dim, at in moved.items():
+            pairs = long_steps_around(at, known.variables[dim])
+            result = result._guarded(guards(self, dim, pairs, at.dims))
+        return result
 
     def interp_like(
         self,
@@ -138,7 +123,7 @@ class Interpolating(Reindexing):
                 raise RequestRefused(f"integrate takes a coordinate of one dimension, not {name}")
             labels = self._coordinate(name).variable
             unit = datetime_unit or time_unit(labels.values)
-            steps = np.diff(_as_numbers(labels, labels.values[0], unit))
+            steps = np.diff(as_numbers(labels, labels.values[0], unit))
             widths = (np.append(steps, 0) + np.append(0, steps)) / 2
             self = self._pinned(labels.dims)._each(
                 functools.partial(_integral, widths=xr.DataArray(widths, dims=labels.dims))
@@ -154,19 +139,6 @@ def _points(known: xr.Dataset, dim: str, at: Any) -> xr.Variable:
     bare = at.variable if isinstance(at, xr.DataArray) else at
     labels = xr.Dataset(coords={dim: known.variables[dim]})
     return labels.interp({dim: bare}).variables[dim].to_base_variable()
-
-
-def _long_steps_around(points: xr.Variable, labels: xr.Variable) -> np.ndarray:
-    """The positions of the neighbouring labels around any of `points`, if another fits between."""
-    if labels.dtype.kind not in "iufMm" and not hasattr(labels.values[0], "calendar"):
-        return np.zeros((0, 2), int)
-    times, positions = np.unique(_as_numbers(labels, labels.values[0]), return_index=True)
-    at, steps = _as_numbers(points, labels.values[0]).ravel(), np.diff(times)
-    after = np.unique(np.searchsorted(times, at[~np.isin(at, times)]))
-    after = after[(after > 0) & (after < len(times))]
-    if len(steps) > 1:
-        after = after[steps[after - 1] > 1.5 * steps.min()]
-    return np.stack([positions[after - 1], positions[after]], -1)
 
 
 def _integral(variable: Variable, widths: xr.DataArray) -> Variable:
@@ -228,29 +200,14 @@ def _matrix(
             stencils[dim] = Stencil(positions, np.ones(positions.shape))
             continue
         origin = known[dim].values[0]
-        labels, order = np.unique(_as_numbers(known.variables[dim], origin), return_index=True)
+        labels, order = np.unique(as_numbers(known.variables[dim], origin), return_index=True)
         if len(labels) < max(2, sizes[dim]) or not np.isfinite(labels).all():
             raise RequestRefused(f"interp needs two or more labels along {dim}, each only once")
         labels_at: Any = points[dim]
-        at = _as_numbers(labels_at.set_dims(list(new)), origin)
+        at = as_numbers(labels_at.set_dims(list(new)), origin)
         is_inside = np.isfinite(at) if extrapolates else (labels[0] <= at) & (at <= labels[-1])
         if method == "nearest" and known[dim].dtype == "float32" and len(group) == 1:
             labels = labels.astype("float32")  # SciPy finds the midpoints in the labels' own type.
         stencil = (linear if method == "linear" else nearest)(labels, at)
         stencils[dim] = placed(stencil, order, is_inside)
     return Matrix.of_stencils(stencils, sizes, new)
-
-
-def _as_numbers(labels: xr.Variable, origin: Any, unit: Any = "s") -> np.ndarray:
-    """`labels` as float64. Dates and durations count from `origin`, in `unit`."""
-    values = labels.values
-    if values.dtype.kind in "iuf":
-        return values.astype("float64")
-    try:
-        elapsed = np.asarray(values - origin)
-        elapsed = elapsed if values.dtype.kind in "Mm" else elapsed.astype("timedelta64[us]")
-        return np.asarray(elapsed / np.timedelta64(1, unit))
-    except TypeError as error:
-        raise RequestRefused(
-            f"cannot compute with the labels along {labels.dims}: {error}"
-        ) from error

@@ -16,11 +16,13 @@ from gridshift.api import cell_bounds
 from gridshift.api.computation import VALID_RANGE, template_of
 from gridshift.api.expressions import call
 from gridshift.api.logical_plan import with_all_inputs
+from gridshift.api.missing_files import are_numbers_or_dates, guards, long_steps_around
 from gridshift.api.operands import literal
 from gridshift.api.relabel import Relabelling
 from gridshift.api.selected import numbered, position_name
 from gridshift.api.stacked_index import check_stacks_agree
 from gridshift.api.take import Take
+from gridshift.api.time_axis import as_numbers
 from gridshift.api.user_functions import plain_attributes
 from gridshift.api.variable import Variable, concatenated
 from gridshift.errors import RequestRefused
@@ -57,7 +59,7 @@ class Reindexing(Relabelling):
         self._check_are_not_stacked("reindex", labels)
         for dim in labels.keys() & self.indexes.keys() if method is None else ():
             check_dates_differ_by_more_than_rounding(dim, self.indexes[dim], labels[dim])
-        return self._rearranged(
+        result = self._rearranged(
             "reindex",
             lambda x: x.reindex(
                 labels, method, tolerance, fill_value=fill_values(x.coords, fill_value)
@@ -65,6 +67,11 @@ class Reindexing(Relabelling):
             labels,
             fill_value,
         )
+        for dim in self.indexes if method is not None and tolerance is None else ():
+            if dim in labels:
+                pairs = _steps_that_are_filled(self.indexes[dim], result.indexes[dim], method)
+                result = result._guarded(guards(self, dim, pairs, (dim,)))
+        return result
 
     def reindex_like(self, other: Any, **options: Any) -> Self:
         """`reindex` with the labels that `other`, lazy or of xarray, has along these dimensions."""
@@ -124,6 +131,20 @@ class Reindexing(Relabelling):
             [dim],
             missing,
         )
+
+    def _guarded(self, masks: Mapping[str, Variable]) -> Self:
+        """The same values, which are refused wherever their variable's mask is."""
+        if not masks:
+            return self
+        templates = self._templates_by_name()
+
+        def guarded(name: str, variable: Variable) -> Variable:
+            if name not in masks or name not in templates:
+                return variable
+            same = call("where", [masks[name], variable, variable], order=[1, 0, 2])
+            return with_attributes_of(same, variable, templates[name].attrs)
+
+        return self._changed(guarded)
 
     def _check_are_not_stacked(self, action: str, dims: Iterable[str]) -> None:
         for dim in filter(self._levels_of, dims):
@@ -262,6 +283,18 @@ def check_dates_differ_by_more_than_rounding(dim: Any, ours: Any, theirs: Any) -
                 '  Give one array those of the other, with reindex_like(other, method="nearest", '
                 'tolerance="1us").'
             )
+
+
+def _steps_that_are_filled(old: Any, new: Any, method: str) -> np.ndarray:
+    """The `long_steps_around` those `new` labels that `method` fills from a whole step away."""
+    if old.dtype.kind == "M" and new.dtype.kind != "M":
+        new = type(old)(new)
+    labels, points = (xr.Variable("step", np.asarray(own)) for own in (old, new))
+    if len(old) < 2 or not (are_numbers_or_dates(labels) and are_numbers_or_dates(points)):
+        return np.full((len(new), 2), -1)
+    times, at = (as_numbers(own, labels.values[0]) for own in (labels, points))
+    is_far = abs(at - times[old.get_indexer(new, method)]) >= np.median(abs(np.diff(times)))
+    return np.where(is_far[:, None], long_steps_around(points, labels), -1)
 
 
 def _without_long_gaps_at_the_ends(exists: np.ndarray) -> slice:

@@ -24,6 +24,21 @@ def time_unit(labels: np.ndarray) -> str:
     return np.datetime_data(labels.dtype)[0] if labels.dtype.kind in "Mm" else "s"
 
 
+def as_numbers(labels: xr.Variable, origin: Any, unit: Any = "s") -> np.ndarray:
+    """`labels` as float64. Dates and durations count from `origin`, in `unit`."""
+    values = labels.values
+    if values.dtype.kind in "iuf":
+        return values.astype("float64")
+    try:
+        elapsed = np.asarray(values - origin)
+        elapsed = elapsed if values.dtype.kind in "Mm" else elapsed.astype("timedelta64[us]")
+        return np.asarray(elapsed / np.timedelta64(1, unit))
+    except TypeError as error:
+        raise RequestRefused(
+            f"cannot compute with the labels along {labels.dims}: {error}"
+        ) from error
+
+
 def time_coordinate(array: Schema) -> str:
     """The coordinate that has the dates of one of the dimensions of `array`.
 

@@ -26,9 +26,11 @@ class Periods:
         self.daily, self.freq, self.skipna, self.time = daily, freq, skipna, days_of(daily)
         self.days = self._count(self.time)
         """The number of time steps in each period."""
-        index, day = self.time.to_index(), datetime.timedelta(days=1)
+        index, day = _in_microseconds(self.time).to_index(), datetime.timedelta(days=1)
         longer = np.array([index[0] - day, *index, index[-1] + day])
-        self._is_whole = self._count(xr.DataArray(longer, {"time": longer})) == self.days
+        counts = self._count_in_any_year(xr.DataArray(longer, {"time": longer}))
+        labels = _in_microseconds(self.days["time"]).variable
+        self._is_whole = self.days.copy(data=counts.sel(time=labels).values) == self.days
 
     def checked(self, values: DataArray) -> DataArray:
         """Daily `values`, which the engine refuses on times that the plan does not suit.
@@ -86,7 +88,29 @@ class Periods:
         return result if self.skipna or self._is_whole.all() else result.where(self._is_whole)
 
     def _count(self, time: xr.DataArray) -> xr.DataArray:
-        return xr.ones_like(time, int).resample(time=self.freq).sum().rename("days")
+        counts = self._count_in_any_year(time)
+        if time.dtype != "M8[ns]":
+            return counts
+        try:
+            labels = counts.indexes["time"].as_unit("ns")
+        except ValueError as error:
+            raise RequestRefused(
+                "the label of a period lies beyond the dates that nanoseconds can count\n"
+                '  Use assign_coords(time=array.time.astype("datetime64[us]")) first.'
+            ) from error
+        return counts.assign_coords(time=counts["time"].copy(data=labels).variable)
+
+    def _count_in_any_year(self, time: xr.DataArray) -> xr.DataArray:
+        ones = xr.ones_like(_in_microseconds(time), int)
+        return ones.resample(time=self.freq).sum().rename("days")
+
+
+def _in_microseconds(time: xr.DataArray) -> xr.DataArray:
+    """`time`, but not in nanoseconds, in which pandas cannot find the end of 2262."""
+    if time.dtype != "M8[ns]":
+        return time
+    coarser = time.variable.to_base_variable().astype("M8[us]")
+    return xr.DataArray(coarser, {"time": coarser})
 
 
 def _first_months(freq: str) -> list[int]:

@@ -51,8 +51,16 @@ def _after_shorter_steps(steps: np.ndarray, has_lone_rows: bool) -> np.ndarray:
             growth = ahead[: uneven + 1] / steps[at - 1 : at + uneven][: len(ahead)]
             is_telescoped = uneven < count and ((growth > 0.9) & (growth < _MAX_TELESCOPE)).all()
             are_lone = has_lone_rows and count - uneven < _SURE_PART
+            if has_lone_rows and _alternate(ahead[uneven:count]):
+                is_telescoped, are_lone = False, True
             found[at : at + (0 if is_telescoped else count if are_lone else uneven)] = True
     return found
+
+
+def _alternate(steps: np.ndarray) -> bool:
+    """Whether the first `steps` get both longer and shorter, as those of no stretched grid do."""
+    growth = np.diff(np.log(steps[:_SURE_PART]))
+    return bool(min(growth.max(initial=0), -growth.min(initial=0)) > np.log1p(_TOLERANCE))
 
 
 def _may_begin_lone_rows(steps: np.ndarray, at: int) -> bool:

@@ -121,10 +121,29 @@ def _check_same_places(
         (y, x), (lat, lon) = (axis.transpose(turned) for axis in own.centres()), theirs.centres()
     except RequestRefused:  # They need no grid.
         return
-    aside = ((x - lon + 180) % 360 - 180) * np.cos(np.deg2rad(lat))
     # Masks often come with rounded coordinates, which a part of a cell's width allows for.
-    if (np.hypot(y - lat, aside) > np.rad2deg(spacing(theirs)) / 4 + 0.002).mean() > 0.25:
+    reach = np.rad2deg(spacing(theirs)) / 4 + 0.002
+    is_elsewhere = (_degrees_between(y, x, lat, lon) > reach).mean() > 0.25
+    is_list = len(theirs.sizes) == 1
+    if is_elsewhere or (is_list and any(_are_swapped(y, x, lat, lon, by) for by in (reach, 1e-4))):
         raise RequestRefused(
             f"the {described} have other latitudes and longitudes than the array\n"
             "  Put their cells in its order, or drop those coordinates if they are wrong."
         )
+
+
+def _are_swapped(
+    y: np.ndarray, x: np.ndarray, lat: np.ndarray, lon: np.ndarray, reach: float
+) -> bool:
+    """Whether points that are out of `reach` of their own places are at each other's."""
+    moved = np.flatnonzero(_degrees_between(y, x, lat, lon) > reach)
+    lat, lon, taken = lat[moved], lon[moved], set()
+    for at in moved[:: len(moved) // 100 + 1]:
+        if (distances := _degrees_between(y[at], x[at], lat, lon)).min() <= reach:
+            taken.add(distances.argmin())
+    return len(taken) > 1  # All points without coordinates may have one place.
+
+
+def _degrees_between(y: np.ndarray, x: np.ndarray, lat: np.ndarray, lon: np.ndarray) -> np.ndarray:
+    aside = ((x - lon + 180) % 360 - 180) * np.cos(np.deg2rad(lat))
+    return np.asarray(np.hypot(y - lat, aside))
