@@ -59,6 +59,6 @@ The manual now lists these differences: the types of interpolations, slopes, qua
 | Still open | Shows |
 |---|---|
 | 630035 | The extremes of stored uint64 stay unsigned though a period is empty, so a negative difference fails the job. `test_extremes_of_unsigned_integers_are_floats_if_a_period_is_empty` is expected to fail. |
-| 620010 | A yearly index of nanosecond dates in 2262 ends in pandas' `OutOfBoundsDatetime`. |
-| 620047 | A job found no node with the memory and scratch that it needed. It was not examined. |
-| 630085 | A Dataset that is broadcast like an array had another order of dimensions. It was not examined. |
+| 620010 | A yearly index of nanosecond dates in 2262 ends in pandas' `OutOfBoundsDatetime`. Fixed in [3083](3083-an-index-in-2262.md). |
+| 620047 | A job found no node with the memory and scratch that it needed. See [3084](3084-two-seeds-examined.md). |
+| 630085 | A Dataset that is broadcast like an array had another order of dimensions. See [3084](3084-two-seeds-examined.md). |

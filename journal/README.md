@@ -1329,6 +1329,11 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [3070](3070-staggered-grids.md) No variable of a file with staggered grids could be regridded
 - [3071](3071-an-overwrite-after-a-killed-python.md) An overwrite was refused right after its Python was killed
 - [3072](3072-dates-of-extremes-in-other-units.md) `idxmax` gave dates in another operand's units
+- [3080](3080-lone-rows-at-alternating-distances.md) Lone rows at alternating distances were filled
+- [3081](3081-only-the-steps-in-a-gap.md) `reindex` filled a missing file, and `interp` refused the years beside one
+- [3082](3082-a-few-reordered-stations.md) A mask with a few reordered stations passed
+- [3083](3083-an-index-in-2262.md) A climate index of nanosecond dates in 2262 failed in pandas
+- [3084](3084-two-seeds-examined.md) Two seeds of the random programs, examined
 
 ## Further bugs of sources and NetCDF series
 

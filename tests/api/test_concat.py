@@ -229,3 +229,20 @@ def test_neighbouring_dates_may_be_three_centuries_apart():
     parts = [xr.DataArray([1.0], {"time": np.array([year], "M8[ns]")}) for year in ("1700", "2200")]
     found = gridshift.concat([*map(gridshift.source, parts)], "time").compute()
     xr.testing.assert_equal(found, xr.concat(parts, "time"))
+
+
+@pytest.mark.xfail(reason="it needs more memory than is planned", raises=gridshift.JobFailed)
+def test_a_thinned_stack_of_padded_overhanging_chunks_fits_a_small_node(tmp_path):
+    sizes = {"lon": 160, "time": 5, "lat": 80}
+    x = xr.DataArray(np.ones([*sizes.values()], "f4"), {dim: range(n) for dim, n in sizes.items()})
+    x.rename("x").to_zarr(tmp_path / "in", encoding={"x": {"chunks": (32, 999, 9)}})
+
+    def thinned(module, x):
+        both = module.concat([x, x[:, 1:]], "member", join="outer")
+        return both.stack(cell=["time", "lon"]).thin(cell=2).unstack()
+
+    lazy = thinned(gridshift, gridshift.source(tmp_path / "in")["x"])
+    lazy.to_netcdf(tmp_path / "out.nc", nodes=1, threads=1, memory="256MiB")
+    expected = thinned(xr, x)
+    found = xr.load_dataarray(tmp_path / "out.nc").transpose(*expected.dims)
+    xr.testing.assert_equal(found, expected)
