@@ -21,7 +21,7 @@ from gridshift.api.variable import Aggregate, Variable, concatenated
 from gridshift.errors import RequestRefused
 
 if TYPE_CHECKING:
-    from gridshift.api.computation import Computation
+    from gridshift.api.reindex import Reindexing
 
 _MAX_PARTS = 40
 """New steps that enter and leave gaps more often than this are refused at once."""
@@ -42,12 +42,12 @@ def long_steps_around(points: xr.Variable, labels: xr.Variable) -> np.ndarray:
     is_long = steps > 1.5 * steps.min() if len(steps) > 1 else np.ones(len(steps), bool)
     after = np.searchsorted(times, at)
     is_inside = np.r_[False, is_long, False][after] & ~np.isin(at, times)
-    pairs[is_inside] = positions[after[is_inside, None] + [-1, 0]]
+    pairs[is_inside] = positions[after[is_inside, None] + np.array([-1, 0])]
     return pairs
 
 
 def guards(
-    array: Computation, dim: str, pairs: np.ndarray, new_dims: tuple[str, ...]
+    array: Reindexing, dim: str, pairs: np.ndarray, new_dims: tuple[str, ...]
 ) -> dict[str, Variable]:
     """For the variables of `array`, masks that are true, and are refused where files are missing.
 
@@ -79,7 +79,7 @@ def guards(
 
 
 def _gaps(
-    array: Computation, dim: str, steps: np.ndarray
+    array: Reindexing, dim: str, steps: np.ndarray
 ) -> Iterator[tuple[np.ndarray, RequestRefused]]:
     """Those of the `steps` in which files are missing. If all are refused, each half is tried."""
     if not len(steps):
