@@ -1,5 +1,6 @@
 """New values mean what their store says that they mean, and nothing else in the store changes."""
 
+import contextlib
 import itertools
 
 import numcodecs
@@ -408,6 +409,17 @@ def test_an_append_leaves_out_no_group_that_inherits_its_labels(store, zarr_form
     store.write(late(), **APPEND)
 
 
+@pytest.mark.xfail(reason="nothing says that the groups are meant as a tree", raises=ValueError)
+@pytest.mark.parametrize("case", ["new variable", "no labels", "copied labels"])
+def test_an_edit_of_the_root_leaves_a_tree_aligned(store, case):
+    data = DATA.drop_vars("time") if case == "no labels" else DATA
+    (xr.Dataset() if case == "new variable" else early(data)).to_zarr(store.path)
+    early(data).rename(t2m="flag").to_zarr(store.path, group="qc", mode="a")
+    with contextlib.suppress(gs.RequestRefused):
+        store.write(late(data), **({"mode": "a"} if case == "new variable" else APPEND))
+    xr.open_datatree(store.path, engine="zarr")
+
+
 @pytest.mark.parametrize("labels", [DATA.time.values, list("abcdefgh")], ids=["dates", "names"])
 def test_auxiliary_labels_tell_the_place_along_a_dimension_without_an_index(store, labels):
     (data := DATA.drop_vars("time").assign_coords(label=("time", labels))).to_zarr(store.path)
@@ -422,6 +434,16 @@ def test_an_append_repeats_no_auxiliary_date(store):
     data = DATA.drop_vars("time").assign_coords(label=("time", DATA.time.values))
     early(data).to_zarr(store.path)
     store.refuses("repeat the label", data.isel(time=slice(3, 8)), **APPEND)
+
+
+@pytest.mark.xfail(reason="such dates need not be the steps' own", raises=pytest.fail.Exception)
+@pytest.mark.parametrize(
+    ("stored", "new"), [([4, 5], [0, 1]), ([0], [0])], ids=["earlier", "the only one"]
+)
+def test_auxiliary_dates_are_appended_in_order(store, stored, new):
+    data = DATA.drop_vars("time").assign_coords(label=("time", DATA.time.values))
+    data.isel(time=stored).to_zarr(store.path)
+    store.refuses("label", data.isel(time=new), **APPEND)
 
 
 def test_a_region_fills_the_coordinates_of_a_template(store):
@@ -461,3 +483,19 @@ def test_a_constant_may_belong_to_the_units_of_another_factor(store, formula):
     early(data)[["t2m"]].to_zarr(store.path)
     new = store.lazy(late(data))
     store.write(formula(new.t2m, new.share).rename("t2m"), **APPEND)
+
+
+@pytest.mark.xfail(reason="it looks like a correction", raises=pytest.fail.Exception)
+@pytest.mark.parametrize(
+    "convert",
+    [
+        lambda t, bias: t - 273.15 + bias,
+        lambda t, bias: gs.apply_ufunc(np.subtract, t, 273.15),
+    ],
+    ids=["further operand", "own function"],
+)
+def test_a_hidden_conversion_does_not_join_unconverted_values(store, convert):
+    data = with_attrs("t2m", units="K").assign(bias=(DATA.t2m * 0 + 0.3).assign_attrs(units="K"))
+    early(data)[["t2m"]].to_zarr(store.path)
+    new = store.lazy(late(data))
+    store.refuses("units", convert(new.t2m, new.bias).rename("t2m"), **APPEND)

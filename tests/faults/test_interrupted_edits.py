@@ -52,13 +52,14 @@ class Bucket:
             data.to_zarr(self.source, mode="w")
         return eval(call, {"gs": gs, "source": self.source, "store": self.url})
 
-    def kill_at(self, request, call, data=None, letting=0):
+    def kill_at(self, request, call, data=None, letting=0, once=lambda: True):
         with (
             Gate(self.s3, request, letting) as gate,
             self.start(call, data, gate.node_env()) as python,
         ):
             try:
                 gate.wait_for_sender()
+                wait_until(once, "the moment of the kill")
             finally:
                 family = [psutil.Process(python.pid)]
                 family += family[0].children(recursive=True)
@@ -337,6 +338,47 @@ def test_a_killed_region_hides_no_variable_that_xarray_has_added_since(bucket, z
     bucket.holds(DATA.merge(first))
 
 
+@pytest.mark.parametrize("zarr_format", [2, 3])
+@pytest.mark.parametrize(("call", "steps"), [(APPEND, (4, 12)), (REGION, (2, 4))], ids=["a", "r"])
+def test_a_killed_edit_of_a_result_hides_no_added_variable(bucket, zarr_format, call, steps):
+    bucket.run(f"gs.source(source).to_zarr(store, zarr_format={zarr_format})", days(0, 4))
+    bucket.kill_at(completion_of("out.zarr/t2m/[c01]"), call, days(*steps) + 1)
+    bucket.by_xarray(other := days(0, 4).rename(t2m="other"), mode="a")
+    bucket.run(REGION, days(0, 4))
+    bucket.holds(days(0, 4).merge(other))
+
+
+def test_a_variable_that_was_added_before_a_killed_region_leaves_the_result_ours(bucket):
+    bucket.run("gs.source(source).to_zarr(store)", days(0, 4))
+    bucket.by_zarr().create_array("other", data=np.ones(2), dimension_names=["x"])
+    zarr.consolidate_metadata(gs.stores.zarr_store(bucket.url, read_only=False))
+    in_place = "(gs.source(store).t2m + 1).to_zarr(store, region='auto')"
+    bucket.kill_at(FIRST_MOVE, in_place)
+    bucket.run(in_place)
+    bucket.holds((days(0, 4) + 1).assign(other=("x", [1, 1])))
+    assert (bucket.folder / "__gridshift/claim.json").exists()
+
+
+@pytest.mark.xfail(reason="only consolidated metadata tells of a new array", raises=ValueError)
+def test_a_killed_append_is_not_finished_past_an_unconsolidated_variable(bucket):
+    bucket.run("gs.source(source).to_zarr(store, zarr_format=2)", days(0, 4))
+    bucket.kill_at(completion_of("out.zarr/t2m/1"), APPEND, days(4, 12))
+    bucket.by_xarray(days(0, 4).rename(t2m="other"), mode="a", consolidated=False)
+    bucket.run(REGION, days(0, 4))
+    xr.open_zarr(bucket.folder, consolidated=False)
+
+
+@pytest.mark.xfail(reason="an update cannot be given up", raises=AssertionError)
+def test_a_killed_update_hides_no_added_variable(bucket):
+    update = "gs.source(source).to_zarr(store, mode='update')"
+    bucket.run(update, days(0, 4))
+    bucket.kill_at(LAST_MOVE, update, DATA)
+    bucket.by_xarray(xr.Dataset({"other": ("x", [1, 2])}), mode="a", consolidated=True)
+    with contextlib.suppress(gs.GridshiftError):
+        bucket.run(update)
+    assert "other" in xr.open_zarr(bucket.folder)
+
+
 def test_an_append_that_is_given_up_among_its_documents_leaves_a_whole_store(bucket):
     bucket.by_xarray(days(0, 5), encoding=CHUNKS)
     earlier = (document := bucket.folder / "t2m/zarr.json").read_bytes()
@@ -397,6 +439,32 @@ def test_a_region_that_is_given_up_leaves_no_chunk_unreadable(bucket):
     change = (xr.load_dataset(bucket.folder, engine="zarr") - DATA).t2m.mean(["lat", "lon"]).round()
     assert set(change[:2].values) == {2}
     assert set(change[2:].values) <= {0, 1}
+
+
+@pytest.mark.parametrize("change", ["title", "title and copies", "append"])
+@pytest.mark.parametrize("is_ours", [False, True])
+def test_a_killed_region_is_whole_if_others_have_left_its_chunks_alone(bucket, is_ours, change):
+    if is_ours:
+        bucket.run("gs.source(source).chunk(time=2).to_zarr(store)", days(0, 8))
+    else:
+        bucket.by_xarray(days(0, 8), encoding=CHUNKS)
+    first = bucket.folder / "t2m/c/0/0/0"
+    bucket.kill_at(
+        completion_of("out.zarr/t2m/c/3/"),
+        REGION,
+        days(0, 8) + 1,
+        once=lambda: first.read_bytes().startswith(b"Gridshift"),
+    )
+    store, end = gs.stores.zarr_store(bucket.url, read_only=False), 8
+    if change == "append":
+        bucket.by_xarray(days(8, end := 12), append_dim="time")
+    else:
+        zarr.open_group(store, use_consolidated=False).attrs["title"] = "Checked"
+    if change == "title and copies":
+        zarr.consolidate_metadata(store)
+    gs.source(bucket.url)
+    bucket.holds(xr.concat([days(0, 8) + 1, days(8, end)], "time"))
+    assert change == "append" or xr.open_zarr(bucket.folder).title == "Checked"
 
 
 def test_a_reader_who_may_not_write_is_refused_a_half_rewritten_store(bucket, s3, capfd):

@@ -139,16 +139,22 @@ impl Destination {
         self.revoke_uploads(revision.claim).await
     }
 
-    /// Gives each key that the edit `revision` has masked its new file, since the old one is gone.
+    /// Gives each key that the edit `revision` has masked its new file, since the old one is gone. The masking
+    /// is first completed, unless another program has written one of the chunks (journal 3031).
     pub(super) async fn unmask(&self, revision: Revision) -> Result<()> {
         if self.client.len(&layout::masks(revision)).await?.is_none() {
             return Ok(());
         }
-        self.client.remove_tree(&layout::metadata_staging(revision)).await?;
-        self.revoke_uploads(revision.claim).await?;
         let base = Revision { number: self.update_record(revision).await?.base, ..revision };
         let limits = self.contents_of_other(base).await?.limits;
-        for (folder, files) in self.changed_chunks(revision, base, &limits).await?.chunks {
+        let changes = self.changed_chunks(revision, base, &limits).await?;
+        let markers = (layout::metadata_staging(revision), Vec::new());
+        if self.is_only_masked(&changes).await? {
+            Box::pin(self.mask(revision, &markers, &changes)).await?;
+        }
+        self.client.remove_tree(&markers.0).await?;
+        self.revoke_uploads(revision.claim).await?;
+        for (folder, files) in changes.chunks {
             let masked = each(&files, CONCURRENT_COMMIT_REQUESTS, |file| async move {
                 let found = self.look(&self.final_key(&file.key)?, Expected::Anything).await?;
                 Ok(matches!(found, Found::Marker(_)).then_some(file))
@@ -159,5 +165,21 @@ impl Destination {
                 .await?;
         }
         Ok(())
+    }
+
+    /// Whether some of the chunks that change are masked, and all others are still as the base has them.
+    async fn is_only_masked(&self, changes: &Changes<'_>) -> Result<bool> {
+        let files: Vec<_> = changes.chunks.iter().flat_map(|(_, files)| files).collect();
+        let are_masked = each(&files, CONCURRENT_COMMIT_REQUESTS, |&file| async move {
+            let key = self.final_key(&file.key)?;
+            let old = changes.replaced.get(&key).copied();
+            Ok(match (self.look(&key, old.unwrap_or(Expected::Anything)).await?, old) {
+                (Found::Marker(_), _) => Some(true),
+                (Found::Own(_), Some(_)) | (Found::Nothing, None) => Some(false),
+                _ => None,
+            })
+        });
+        let are_masked = are_masked.await?;
+        Ok(are_masked.contains(&Some(true)) && !are_masked.contains(&None))
     }
 }

@@ -60,6 +60,16 @@ pub trait MetadataFormat: Send + Sync {
         new.clone()
     }
 
+    /// Whether the document at `key` can hold copies of others, by which readers find the arrays and groups.
+    fn lists_nodes(&self, _key: &str) -> bool {
+        false
+    }
+
+    /// Whether the `old` document at such a `key` lists an array or a group that the `new` one would hide.
+    fn hides(&self, _key: &str, _old: &[u8], _new: &[u8]) -> bool {
+        false
+    }
+
     /// The key at which any program may add copies of the documents in the group that has the document `key`.
     /// Readers prefer the copies, so they are verified, replaced and deleted with the result.
     fn copies_beside(&self, _key: &str) -> Option<String> {

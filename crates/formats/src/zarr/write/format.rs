@@ -1,9 +1,9 @@
 //! What the commit protocol needs to know about a Zarr result's documents, in format 3 and 2.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use gridshift_storage::{MetadataFormat, ResultMetadata};
+use gridshift_storage::{BOOKKEEPING, MetadataFormat, ResultMetadata};
 use serde::{Deserialize, de::IgnoredAny};
 
 use super::{
@@ -100,6 +100,21 @@ impl<const HAS_RANGES: bool> MetadataFormat for ZarrDocuments<HAS_RANGES> {
         };
         user_attributes::repeat_changes(key, &before, &after, &mut merged);
         if merged == after { edited.clone() } else { json::to_text(&merged).into() }
+    }
+
+    fn lists_nodes(&self, key: &str) -> bool {
+        [DOCUMENT_NAME, v2::CONSOLIDATED].contains(&key)
+    }
+
+    fn hides(&self, key: &str, old: &[u8], new: &[u8]) -> bool {
+        let nodes = |bytes| -> Option<BTreeSet<String>> {
+            if key == v2::CONSOLIDATED {
+                return v2::listed_nodes(bytes);
+            }
+            Some(DocumentDigest::<HAS_RANGES>::parse(bytes)?.consolidated?.into_keys().collect())
+        };
+        let is_data = |node: &String| node.split('/').next() != Some(BOOKKEEPING);
+        nodes(old).zip(nodes(new)).is_some_and(|(old, new)| old.difference(&new).any(is_data))
     }
 
     fn copies_beside(&self, key: &str) -> Option<String> {

@@ -2,7 +2,7 @@
 //!
 //! <https://zarr-specs.readthedocs.io/en/latest/v2/v2.0.html>
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use gridshift_grid::Dtype;
 use serde::Deserialize;
@@ -119,6 +119,12 @@ pub(super) fn is_intact(key: &str, bytes: &[u8], written: &BTreeMap<&str, u64>) 
         ![ARRAY, ATTRIBUTES, GROUP].iter().any(|name| key.ends_with(name))
             || copies.get(key).and_then(|copy| digest(key, copy.get().as_bytes())) == Some(hash)
     })
+}
+
+/// The paths of the arrays and groups below the root that the `consolidated` metadata lists.
+pub(super) fn listed_nodes(consolidated: &[u8]) -> Option<BTreeSet<String>> {
+    let keys = json::parse::<Consolidated>(consolidated).ok()?.metadata.into_keys();
+    Some(keys.filter_map(|key| Some(key.rsplit_once('/')?.0.to_owned())).collect())
 }
 
 #[derive(Deserialize)]

@@ -221,8 +221,26 @@ impl Destination {
             }
             Ok(true)
         });
-        let is_overtaken = overtaken.await?.contains(&true);
+        let mut is_overtaken = overtaken.await?.contains(&true);
+        for file in update.metadata.iter().filter(|file| format.lists_nodes(&file.key)) {
+            is_overtaken = is_overtaken || self.would_hide_a_node(revision, file, format).await?;
+        }
         // The files may be those of a later edit.
         self.check_revision(revision).await.map(|()| is_overtaken)
+    }
+
+    /// Whether the document `new` of `revision` lacks a node that has been added since (journal 3030).
+    async fn would_hide_a_node(
+        &self,
+        revision: Revision,
+        new: &Staged,
+        format: &dyn MetadataFormat,
+    ) -> Result<bool> {
+        let key = self.final_key(&new.key)?;
+        let staged = layout::staged(&layout::metadata_staging(revision), new);
+        let standing = self.client.read(&key, u64::MAX).await?;
+        // A document that has left its staging has been published.
+        let both = standing.zip(self.client.read(&staged, new.len).await?);
+        Ok(both.is_some_and(|(standing, ours)| format.hides(&new.key, &standing, &ours)))
     }
 }
