@@ -68,6 +68,11 @@ class Bucket:
                         process.kill()
                 psutil.wait_procs(family, 5)
 
+    def kill_among_markers(self, data):
+        """Kills a region write that has masked its first chunk, and not its fourth."""
+        first, held = self.folder / "t2m/c/0/0/0", completion_of("out.zarr/t2m/c/3/")
+        self.kill_at(held, REGION, data, once=lambda: first.read_bytes().startswith(b"Gridshift"))
+
     def holds(self, expected):
         xr.testing.assert_equal(xr.open_zarr(self.folder), expected)
 
@@ -448,13 +453,7 @@ def test_a_killed_region_is_whole_if_others_have_left_its_chunks_alone(bucket, i
         bucket.run("gs.source(source).chunk(time=2).to_zarr(store)", days(0, 8))
     else:
         bucket.by_xarray(days(0, 8), encoding=CHUNKS)
-    first = bucket.folder / "t2m/c/0/0/0"
-    bucket.kill_at(
-        completion_of("out.zarr/t2m/c/3/"),
-        REGION,
-        days(0, 8) + 1,
-        once=lambda: first.read_bytes().startswith(b"Gridshift"),
-    )
+    bucket.kill_among_markers(days(0, 8) + 1)
     store, end = gs.stores.zarr_store(bucket.url, read_only=False), 8
     if change == "append":
         bucket.by_xarray(days(8, end := 12), append_dim="time")
@@ -465,6 +464,15 @@ def test_a_killed_region_is_whole_if_others_have_left_its_chunks_alone(bucket, i
     gs.source(bucket.url)
     bucket.holds(xr.concat([days(0, 8) + 1, days(8, end)], "time"))
     assert change == "append" or xr.open_zarr(bucket.folder).title == "Checked"
+
+
+@pytest.mark.xfail(reason="it gives way in all chunks that are not masked", raises=AssertionError)
+def test_a_killed_region_is_whole_beside_a_chunk_of_another_program(bucket):
+    bucket.by_xarray(days(0, 8), encoding=CHUNKS)
+    bucket.kill_among_markers(days(0, 8) + 1)
+    bucket.by_xarray(days(4, 6) + 2, region="auto")
+    gs.source(bucket.url)
+    bucket.holds(xr.concat([days(0, 4) + 1, days(4, 6) + 2, days(6, 8) + 1], "time"))
 
 
 def test_a_reader_who_may_not_write_is_refused_a_half_rewritten_store(bucket, s3, capfd):
