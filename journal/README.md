@@ -1303,6 +1303,8 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [3015](3015-a-gap-that-has-moved.md) The first update of a result of 0.7.0 missed a gap that had moved
 - [3016](3016-a-restored-job-committed-twice.md) A job that was restored from a backup committed its snapshot again
 - [3017](3017-what-stays-open-about-stored-data.md) Known issues about stored data that stay
+- [3030](3030-a-killed-append-hid-a-variable.md) Finishing a killed append hid a variable that xarray had added
+- [3031](3031-a-region-was-given-up-half-way.md) A killed region write was given up half way
 
 ## Further bugs of expressions, regridding and functions
 
