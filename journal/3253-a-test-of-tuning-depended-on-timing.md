@@ -6,6 +6,6 @@
 
 **Cause.** How much the bounds save depends on how soon they come back. On a busy machine, eight runs sent 29 to 41 MB with them, against 47 MB without.
 
-**Fix.** The test asks what the override decides: no bytes of bounds with it, and some without it. The savings have tests of their own, in simulated time.
+**Fix.** The test asks what the override decides: no bytes of bounds with it, and some without it. That is weaker in one way: only the tests in `bounds.rs` still check that bounds leave values out, and for the filter alone.
 
 **Test.** The same test.

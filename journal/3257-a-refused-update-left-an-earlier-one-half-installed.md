@@ -6,6 +6,6 @@
 
 **Cause.** A committed update was installed when the next one claimed DEST, which comes after the check for losses.
 
-**Fix.** `run --update` installs a committed update also when it is refused. With a token it does not, since that cluster finishes its own jobs.
+**Fix.** `run --update` installs a committed update of plain Zarr also when it is refused. With a token it does not, since that cluster finishes its own jobs.
 
-**Test.** `test_a_killed_update_is_finished_although_its_rerun_is_refused`.
+**Test.** `test_a_killed_update_is_finished_although_its_rerun_is_refused`. `test_it_is_finished_appended_to_and_deleted` asked that a refused update changes no file. For a half-installed result of 0.7.0 it now asks for the whole new values.

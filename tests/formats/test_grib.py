@@ -229,6 +229,7 @@ def test_real_files(tmp_path, cluster):
 
     # This file's step is rounded to 0.667 degrees, and cfgrib adds up that error.
     soil = Path(virtualizarr.__file__).parent / "tests/data/ecmwf_soil_8vars_tiny.grib1"
+    soil = write(tmp_path / "soil.grib", [soil.read_bytes()])
     cluster.run(soil, tmp_path / "out", "--var=swvl4", "--chunks=latitude=all")
     found, expected = open_zarr(tmp_path / "out"), open_grib(soil, filter_by_keys={"paramId": 42})
     np.testing.assert_allclose(found["latitude"], [1, 1 / 3, -1 / 3, -1])

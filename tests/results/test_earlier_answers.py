@@ -101,9 +101,14 @@ def test_it_is_finished_appended_to_and_deleted(cluster, home, history, suffix):
         assert gs.source(dest).t2m.max("time").compute().equals(expected[:2].max("time"))
 
     before = tree_hashes(dest)
-    cluster.run(source(2001, 2001), *request, "--update", status=2)
     cluster.run(source(2000, 2001), *request, "--reduce=min", status=2)
     assert tree_hashes(dest) == before
+    cluster.run(source(2001, 2001), *request, "--update", status=2)
+    if history == "killed-installation" and dest.suffix == ".zarr":
+        assert gridshift("verify", dest)["complete"], "even a refused update finishes that one"
+        assert gs.open(dest).t2m.equals(expected[:2])
+    else:
+        assert tree_hashes(dest) == before
     if history not in ("appended", "rewritten"):
         update = ["--update"] * (history not in ("finished", "killed-run"))
         for reused in (0, 2):

@@ -95,10 +95,14 @@ class Model:
             self.is_edited = True
 
     def do_append_to_a_lost_chunk(self):
+        """It is refused if it needs that chunk. Either way the loss is still seen."""
         if not self.dest.suffix and len(self.held) % 4:
-            chunk = min(files(self.dest / f"t2m/c/{len(self.held) // 4}"))
+            steps = zarr.open_array(self.dest / "t2m").chunks[0]
+            chunk = min(files(self.dest / f"t2m/c/{(len(self.held) - 1) // steps}"))
             chunk.rename(self.home / "lost")
-            self.do_append(is_refused=True)
+            self.do_append(is_refused=len(self.held) % steps > 0)
+            findings = support.gridshift("verify", self.dest, status=1)["findings"]
+            assert [self.dest / finding["key"] for finding in findings] == [chunk]
             (self.home / "lost").rename(chunk)
 
     def do_annotate(self):

@@ -123,7 +123,9 @@ impl Destination {
 
     /// Installs an update that has committed, if there is one, and returns whether there was.
     pub async fn finish_committed_update(&self, format: &dyn MetadataFormat) -> Result<bool> {
-        let Some(record) = self.claim_record().await? else { return Ok(false) };
+        // A repository is never half installed, and only a job can make its snapshot.
+        let record = self.claim_record().await?.filter(|_| self.repository().is_none());
+        let Some(record) = record else { return Ok(false) };
         let id = self.usable(record)?.id;
         self.check_is_not_edited(id).await?;
         let history = self.history(id).await?;
