@@ -48,7 +48,7 @@ impl ClientArgs {
         client.with_patience(self.patience_or(DEFAULT_JOB_TIMEOUT))
     }
 
-    /// It refuses a copy of a running cluster.
+    /// It refuses the operator a copy of a running cluster. A token's holder writes nothing there.
     async fn connect(&self, cluster: &Location, default_patience: Duration) -> Result<Client> {
         let (token, patience) = (self.token()?, self.patience_or(default_patience));
         let connecting = async {
@@ -58,7 +58,9 @@ impl ClientArgs {
             }
         };
         let client = within(patience, cluster, connecting).await??.with_patience(patience);
-        Box::pin(client.refuse_a_copy()).await?;
+        if !client.has_token() {
+            Box::pin(client.refuse_a_copy()).await?;
+        }
         Ok(client)
     }
 
