@@ -95,7 +95,8 @@ impl InputSearch {
             let resolve = |names: Vec<Result<Location>>| async {
                 let names = names.into_iter().collect::<Result<Vec<_>>>()?;
                 let may_wait = has_paths(&names) && !names.iter().all(Location::is_confined);
-                let resolving = move || names.into_iter().map(real_even_if_absent).collect();
+                let resolving =
+                    move || names.into_iter().map(Location::real_even_if_absent).collect();
                 Result::<Vec<_>>::Ok(blocking(may_wait, resolving).await)
             };
             let names = array.input_names(stores, region)?.chunks(NAMES_PER_TASK);
@@ -219,15 +220,6 @@ async fn search(
         }
     }
     Ok(Searched::Roots(roots))
-}
-
-/// Like [`Location::real`]. Of an object that does not exist, it resolves the folders that do. This blocks.
-fn real_even_if_absent(name: Location) -> Location {
-    let is_absent = !name.is_confined() && name.as_path().is_some_and(|path| !path.exists());
-    match name.split_name().filter(|_| is_absent) {
-        Some((folder, last)) => real_even_if_absent(folder).join(last),
-        None => name.real(),
-    }
 }
 
 fn has_paths(locations: &[Location]) -> bool {

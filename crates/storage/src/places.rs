@@ -92,6 +92,16 @@ impl Location {
         let real = followed.and_then(|path| path.canonicalize().ok()?.to_str()?.parse().ok());
         real.unwrap_or(self)
     }
+
+    /// Like [`Self::real`]. Of an object that does not exist, it resolves the folders that do. This blocks.
+    #[must_use]
+    pub fn real_even_if_absent(self) -> Self {
+        let is_absent = !self.is_confined() && self.as_path().is_some_and(|path| !path.exists());
+        match self.split_name().filter(|_| is_absent) {
+            Some((folder, last)) => folder.real_even_if_absent().join(last),
+            None => self.real(),
+        }
+    }
 }
 
 fn entry_of(path: &Path) -> Option<FolderEntry> {
