@@ -3,7 +3,8 @@
 `releases/VERSION.tar.xz` has a bucket and a machine's disk, as that release's killed nodes left
 them. The token and the key in it belong to that cluster alone. To add one:
 
-    GRIDSHIFT_BINARY=OLD_BINARY PYTHONPATH=tests OLD_PYTHON tests/faults/test_upgrade.py
+    GRIDSHIFT_BINARY=OLD_BINARY GRIDSHIFT_PYTHON=OLD_PYTHON PYTHONPATH=tests \\
+        OLD_PYTHON tests/faults/test_upgrade.py
 
 Finished results of every format are in `tests/results/test_old_results.py`.
 """
@@ -31,6 +32,7 @@ RELEASES = Path(__file__).with_name("releases")
 BUCKET = "s3://upgrade"
 STORE = f"{BUCKET}/in"
 VALUES = weather(730, (3, 1), "2021-01-01").round()
+HALFWAY = VALUES.lat / 2
 SOURCE = "synth://?years=2000..2001&grid=2x3&seed=7"
 P90 = ("--by=year", "--reduce=quantile:0.9")
 PERCENT = ("--expr=100 * (t2m > 295)", "--by=year", "--reduce=mean")
@@ -72,6 +74,7 @@ def record(home: Path):
         lazy = gs.source(source).t2m
         lazy.resample(time="YS").quantile(0.9).plan().save(machine / "python-p90.json")
         lazy.weighted(lazy).mean("lat").plan().save(machine / "python-weighted.json")
+        lazy.interp(lat=HALFWAY).plan().save(machine / "python-interp.json")
         gridshift("run", SOURCE, machine / "p_{year}.nc", "--sel=time=2000", *PERCENT)
         pack({"bucket": s3.path(BUCKET), "machine": machine})
 
@@ -89,6 +92,14 @@ def pack(folders: dict[str, Path]):
 def machine(request, tmp_path) -> Path:
     shutil.unpack_archive(request.param, tmp_path, filter="data")
     return tmp_path / "machine"
+
+
+UNTRUSTED = pytest.mark.parametrize(
+    "machine", [RELEASES / "0.6.0.tar.xz"], indirect=True, ids=["0.6.0"]
+)
+TRUSTED = pytest.mark.parametrize(
+    "machine", [RELEASES / "0.7.0.tar.xz"], indirect=True, ids=["0.7.0"]
+)
 
 
 @dataclass
@@ -115,7 +126,7 @@ def upgraded(machine, tmp_path):
 
 
 @pytest.mark.parametrize("name", OPEN_JOBS)
-def test_an_open_job_is_fenced_and_says_how_to_restart_it(upgraded, name, tmp_path):
+def test_an_open_job_is_fenced_and_says_how_to_restart_it(upgraded, name, tmp_path, request):
     cluster, env = upgraded.cluster, upgraded.s3.env
     dest, folder = f"{BUCKET}/{name}", upgraded.s3.path(f"{BUCKET}/{name}")
     committed = tree_hashes(tmp_path / "bucket" / name, lambda key: key.match("slots/*"))
@@ -127,7 +138,8 @@ def test_an_open_job_is_fenced_and_says_how_to_restart_it(upgraded, name, tmp_pa
     assert list(folder.glob("__gridshift/*/generations/0.closed"))
     assert committed.items() <= tree_hashes(folder, lambda key: key.match("slots/*")).items()
     assert gridshift("verify", dest, env=env, status=1)["missing"] == ["2001"]
-    assert "--overwrite" in cluster.run(SOURCE, dest, *OPEN_JOBS[name], status=2)["error"]
+    if request.node.callspec.params["machine"].name == "0.6.0.tar.xz":
+        assert "--overwrite" in cluster.run(SOURCE, dest, *OPEN_JOBS[name], status=2)["error"]
 
     if name == "p90":
         command = shlex.split(ending["error"].partition("As a command: gridshift ")[2])
@@ -185,6 +197,7 @@ def test_what_a_release_has_staged_is_computed_again(tmp_path, name):
     assert not files(path.with_name(f".{path.name}.gridshift-new"))
 
 
+@UNTRUSTED
 def test_old_netcdf_files_are_not_kept_by_a_rerun_or_mixed_with_new_ones(machine):
     run, old = ("run", SOURCE, machine / "p_{year}.nc", *PERCENT), machine / "p_2000.nc"
     before = old.read_bytes()
@@ -198,6 +211,7 @@ def test_old_netcdf_files_are_not_kept_by_a_rerun_or_mixed_with_new_ones(machine
     gridshift("run", old, machine / "copy")
 
 
+@UNTRUSTED
 def test_an_old_netcdf_file_is_a_source_only_once_it_is_checked(machine, tmp_path):
     old = machine / "p_2000.nc"
     for source in (old, machine / "p_*.nc"):
@@ -216,10 +230,43 @@ def test_a_saved_plan_that_only_selects_and_reduces_runs(machine, name, tmp_path
     np.testing.assert_array_equal(gs.open(tmp_path / "out").t2m.squeeze(), expected.squeeze())
 
 
+@UNTRUSTED
 @pytest.mark.parametrize("name", ["percent", "python-weighted"])
 def test_any_other_saved_plan_is_refused(machine, name, tmp_path):
     command = ("run", tmp_path / "bucket/in", tmp_path / "out", f"--plan={machine}/{name}.json")
     assert "Save it again" in gridshift(*command, status=2)["error"]
+
+
+@TRUSTED
+@pytest.mark.parametrize("name", OPEN_JOBS)
+def test_the_same_command_computes_an_open_jobs_result_again(upgraded, name, tmp_path):
+    dest = f"{BUCKET}/{name}"
+    upgraded.cluster.wait(upgraded.jobs[name], status=1)
+
+    assert upgraded.cluster.run(SOURCE, dest, *OPEN_JOBS[name])["sub_shuffles_reused"] == 0
+    gridshift("run", SOURCE, tmp_path / "fresh", *OPEN_JOBS[name])
+    assert chunk_hashes(upgraded.s3.path(dest)) == chunk_hashes(tmp_path / "fresh")
+
+
+@TRUSTED
+def test_a_saved_formula_runs(machine, tmp_path):
+    gridshift("run", tmp_path / "bucket/in", tmp_path / "out", f"--plan={machine}/percent.json")
+    expected = (100 * (VALUES.t2m > 295)).resample(time="YS").mean()
+    np.testing.assert_allclose(gs.open(tmp_path / "out").t2m, expected)
+
+
+@TRUSTED
+def test_saved_positions_are_refused_until_they_are_saved_again(machine, tmp_path):
+    """That release interpolated at an indexer's own coordinate, and not at its values."""
+    source, dest, saved = tmp_path / "bucket/in", tmp_path / "out", machine / "python-interp.json"
+    assert "Save it again" in gridshift("run", source, dest, f"--plan={saved}", status=2)["error"]
+    assert not dest.exists()
+
+    gs.source(source).t2m.interp(lat=HALFWAY).plan().save(saved)
+    gridshift("plan", source, f"--plan={saved}", f"--save={saved}")
+    gridshift("run", source, dest, f"--plan={saved}")
+    expected = (VALUES.t2m[:, 0] + VALUES.t2m[:, 1]) / 2
+    np.testing.assert_array_equal(gs.open(dest).t2m[:, 0], expected)
 
 
 if __name__ == "__main__":

@@ -16,6 +16,8 @@ from gridshift.errors import RequestRefused
 
 VERSION = 3
 """The version of the format that this module writes."""
+REVISION = 1
+"""The engine's `LogicalPlan::REVISION`: which release's positions and weights a plan has."""
 NOTE = "_note"
 """The key of a node's field that only Python reads, and that is left out of the plan."""
 
@@ -150,7 +152,7 @@ def to_json(
         for index, (_, fields) in zip(indices, outputs, strict=True)
     ]
     write = _operator("write", {"outputs": written, **options})
-    return json.dumps({"version": VERSION, "operators": [*needed, write]})
+    return json.dumps({"version": VERSION, "revision": REVISION, "operators": [*needed, write]})
 
 
 def _operator(op: str, fields: Mapping[str, Any]) -> dict[str, Any]:

@@ -42,7 +42,7 @@ impl RequestArgs {
     pub fn into_plan(self, source: &Location) -> Result<LogicalPlan> {
         let in_file = self.plan_file.as_deref().map(read_plan).transpose()?;
         if let Some(json) = in_file.or(self.plan_json) {
-            let mut plan = LogicalPlan::from_file_json(&json)?;
+            let mut plan = LogicalPlan::from_saved_json(&json)?;
             // Nodes take no relative path.
             for source in plan.other_sources_mut().filter(|text| text.parse::<Location>().is_err())
             {

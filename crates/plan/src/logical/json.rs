@@ -12,7 +12,7 @@ use serde_json::{Value, value::RawValue};
 use super::{
     LogicalPlan, check_operator_count, invalid_operator,
     literal::{Literal, LiteralValues},
-    operator::Operator,
+    operator::{Operator, Select, Selector},
 };
 
 /// The version that Gridshift 0.6.0 and older saved.
@@ -22,6 +22,7 @@ const OLD_VERSION: u64 = 2;
 #[derive(Deserialize)]
 struct PlanHeader {
     version: Option<u64>,
+    revision: Option<u32>,
 }
 
 /// The top level of the format. Operators are parsed one by one, so that an error can name one.
@@ -29,6 +30,8 @@ struct PlanHeader {
 #[serde(deny_unknown_fields)]
 struct PlanDocument<Operators> {
     version: u32,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    revision: Option<u32>,
     operators: Operators,
 }
 
@@ -77,6 +80,27 @@ impl LogicalPlan {
         check_length(plan.to_string().len(), Self::MAX_JSON_BYTES).map(|()| plan)
     }
 
+    /// As [`Self::from_file_json`], for a file that an earlier release may have saved.
+    pub fn from_saved_json(text: &str) -> Result<Self, InvalidRequest> {
+        let plan = Self::from_file_json(text)?;
+        if plan.revision().is_some() && header(text)?.revision != plan.revision() {
+            return Err(InvalidRequest::Plan(
+                "another release has worked out its positions or weights, and Gridshift 0.7.0 got some \
+                 of those wrong (docs/wrong-answers.md)\n  Save it again with this release."
+                    .into(),
+            ));
+        }
+        Ok(plan)
+    }
+
+    /// [`Self::REVISION`], if the plan has a digest. Python writes one wherever it has read labels.
+    fn revision(&self) -> Option<u32> {
+        let is_digest = |operator: &_| {
+            matches!(operator, Operator::Select(Select { by: Selector::Digest(_), .. }))
+        };
+        self.operators.iter().any(is_digest).then_some(Self::REVISION)
+    }
+
     /// Whether a file with this `start` may be longer than [`Self::MAX_JSON_BYTES`].
     pub fn may_have_attachments(start: &[u8]) -> bool {
         const KEY: &[u8] = b"\"attached\"";
@@ -85,8 +109,7 @@ impl LogicalPlan {
 
     fn parse(text: &str) -> Result<Self, InvalidRequest> {
         // The version comes first, because another version may have any shape.
-        let PlanHeader { version } = serde_json::from_str(text)
-            .map_err(|error| InvalidRequest::Plan(format!("it is not JSON of a plan: {error}")))?;
+        let version = header(text)?.version;
         let is_old = version == Some(OLD_VERSION);
         if version != Some(Self::VERSION.into()) && !is_old {
             let found =
@@ -116,7 +139,9 @@ impl LogicalPlan {
         };
         let lines: Vec<_> = self.operators.iter().map(line).collect();
         let (version, operators) = (Self::VERSION, lines.join(",\n  "));
-        format!("{{\"version\":{version},\"operators\":[\n  {operators}\n]}}\n")
+        let revision =
+            self.revision().map(|number| format!(",\"revision\":{number}")).unwrap_or_default();
+        format!("{{\"version\":{version}{revision},\"operators\":[\n  {operators}\n]}}\n")
     }
 
     /// The plan as compact JSON, with only the start of each long literal and take.
@@ -136,8 +161,13 @@ impl LogicalPlan {
     }
 
     fn document(&self) -> PlanDocument<&[Operator]> {
-        PlanDocument { version: Self::VERSION, operators: &self.operators }
+        PlanDocument { version: Self::VERSION, revision: None, operators: &self.operators }
     }
+}
+
+fn header(text: &str) -> Result<PlanHeader, InvalidRequest> {
+    serde_json::from_str(text)
+        .map_err(|error| InvalidRequest::Plan(format!("it is not JSON of a plan: {error}")))
 }
 
 fn check_length(bytes: usize, max_bytes: usize) -> Result<(), InvalidRequest> {
@@ -175,7 +205,8 @@ impl Serialize for LogicalPlan {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         if serializer.is_human_readable() {
             let operators: Vec<_> = self.operators.iter().map(WithData).collect();
-            PlanDocument { version: Self::VERSION, operators }.serialize(serializer)
+            PlanDocument { version: Self::VERSION, revision: self.revision(), operators }
+                .serialize(serializer)
         } else {
             serializer.serialize_str(&self.to_string())
         }

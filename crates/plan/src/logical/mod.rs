@@ -46,9 +46,12 @@ pub struct LogicalPlan {
 }
 
 impl LogicalPlan {
-    /// The version of the JSON format. Raise it only when saved plans would change their meaning, or
-    /// may hold a wrong answer. New operators and optional fields do not need that.
+    /// The version of the JSON format. Raise it only when saved plans would change their meaning.
+    /// New operators and optional fields do not need that.
     pub const VERSION: u32 = 3;
+    /// Raise it, here and in Python, when Python has turned labels into wrong positions or weights.
+    /// Saved plans that hold such work are then refused, and all others still run (journal 3600).
+    pub const REVISION: u32 = 1;
     /// The longest JSON text that is parsed, apart from the data of attached literals.
     pub const MAX_JSON_BYTES: usize = 6 << 20;
     /// The most operators in a plan. It has room for 2,048 arrays whose labels are all checked.
