@@ -12,3 +12,4 @@ A function can pass its limit between two looks. Files that it writes to `/dev/s
 A function whose subprocesses need much memory must now say so with `memory=`, as its error does.
 
 **Test.** `test_all_of_a_functions_memory_counts_against_its_limit`. It replaces an expected failure whose function could end before the first look.
+`test_memory_that_no_look_shows_counts_against_the_limit` is expected to fail in each of the three ways. It stops the node to get between two looks.

@@ -1396,3 +1396,9 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [3259](3259-a-region-could-not-mend-a-chunk.md) A region could not mend a chunk
 - [3260](3260-what-the-fixes-cost.md) What the fixes cost on everyday work
 - [3300](3300-further-changed-tests-and-closures-read-again.md) Further changes to tests, and closed bugs, read again
+- [3480](3480-a-float32-label-in-a-comparison.md) An expression compared float32 labels in float64
+- [3481](3481-integers-with-an-empty-period.md) The extremes of integers overflowed though a period was empty
+- [3482](3482-beyond-the-range-of-nanoseconds.md) Dates near the ends of nanoseconds raised `OverflowError`
+- [3483](3483-long-steps-on-the-command-line.md) The command line could not regrid a grid with a short coarser part
+- [3484](3484-padding-in-chunks-of-one-element.md) Points of a padded array needed far more memory than was planned
+- [3485](3485-further-finds-of-the-random-programs.md) Further finds of the random programs

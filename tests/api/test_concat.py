@@ -231,7 +231,6 @@ def test_neighbouring_dates_may_be_three_centuries_apart():
     xr.testing.assert_equal(found, xr.concat(parts, "time"))
 
 
-@pytest.mark.xfail(reason="it needs more memory than is planned", raises=gridshift.JobFailed)
 def test_a_thinned_stack_of_padded_overhanging_chunks_fits_a_small_node(tmp_path):
     sizes = {"lon": 160, "time": 5, "lat": 80}
     x = xr.DataArray(np.ones([*sizes.values()], "f4"), {dim: range(n) for dim, n in sizes.items()})
@@ -246,3 +245,12 @@ def test_a_thinned_stack_of_padded_overhanging_chunks_fits_a_small_node(tmp_path
     expected = thinned(xr, x)
     found = xr.load_dataarray(tmp_path / "out.nc").transpose(*expected.dims)
     xr.testing.assert_equal(found, expected)
+
+
+@pytest.mark.xfail(reason="it keeps the long chunk of `time_bounds`", raises=ValueError)
+def test_xarray_saves_results_that_it_has_joined(tmp_path):
+    monthly = gridshift.source("synth://?years=2000..2001&grid=2x2").t2m.resample(time="MS").max()
+    stores = [tmp_path / year for year in ("2000", "2001")]
+    for store in stores:
+        monthly.sel(time=store.name).to_zarr(store)
+    xr.open_mfdataset(stores, engine="zarr").to_zarr(tmp_path / "joined")

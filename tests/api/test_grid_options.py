@@ -55,6 +55,19 @@ def test_the_options_are_pythons_methods(flags, code, folder, cluster, tmp_path,
     xr.testing.assert_allclose(xr.open_zarr(tmp_path / "out")[list(expected)], expected, rtol=1e-12)
 
 
+@pytest.mark.parametrize("long_steps", ["cells", "gaps"])
+@pytest.mark.parametrize("encoding", [{}, {"lat": {"dtype": "i2", "scale_factor": 0.5}}])
+def test_the_command_line_can_say_what_long_steps_are(long_steps, encoding, cluster, tmp_path):
+    lat = np.cumsum([-40.0] + [2] * 20 + [8] * 4)
+    x = xr.DataArray(np.ones((len(lat), 9)), {"lat": lat, "lon": np.arange(0.0, 18, 2)}, name="x")
+    x.to_netcdf(tmp_path / "in.nc", encoding=encoding)
+    request = tmp_path / "in.nc", tmp_path / "out", "--regrid=4", "--regrid-method=bilinear"
+    assert "--regrid-long-steps" in command("run", *request, status=2).stderr
+    cluster.run(*request, f"--regrid-long-steps={long_steps}")
+    found = xr.open_zarr(tmp_path / "out").x.sel(lat=12, lon=6)
+    assert bool(found.isnull()) == (long_steps == "gaps")
+
+
 @pytest.mark.parametrize(
     ("flags", "reason"),
     [

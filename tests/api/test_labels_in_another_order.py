@@ -406,9 +406,57 @@ def test_the_scalar_of_a_squeezed_step_outlasts_a_conflict(tmp_path):
     assert ((step - lazy) + step).sum("time").compute().run == 6
 
 
-@pytest.mark.xfail(reason="they stay unsigned", raises=gridshift.JobFailed)
-def test_extremes_of_unsigned_integers_are_floats_if_a_period_is_empty():
+@pytest.mark.parametrize("dtype", ["u1", "u2", "u4", "u8", "i2", "i4"])
+@pytest.mark.parametrize(
+    "code",
+    [
+        "days(x).min().diff('time')",
+        "-days(x).first()",
+        "days(x).max() * np.float32(0.1) == 0.3",
+        "days(x + x).max() * 2**30",
+        "days(x.astype('f8').astype('u2')).max() - 9",
+    ],
+)
+def test_extremes_of_integers_are_floats_if_a_period_is_empty(code, dtype):
     time = np.array(["2001-01-01", "2001-01-02", "2001-01-04"], "M8[ns]")
-    x = xr.DataArray(np.array([5, 3, 1], "u8"), {"time": time})
-    found = gridshift.source(x).resample(time="D").min().diff("time").compute()
-    xr.testing.assert_equal(found, x.resample(time="D").min().diff("time"))
+    x = xr.DataArray(np.array([5, 3, 1], dtype), {"time": time})
+    names = {"np": np, "days": lambda array: array.resample(time="D")}
+    found = eval(code, names | {"x": gridshift.source(x)}).compute()
+    xr.testing.assert_equal(found, eval(code, names | {"x": x}))
+
+
+@pytest.mark.parametrize(("day", "frequency"), [("2262-04-10", "YE"), ("1677-09-23", "YS")])
+def test_a_period_may_have_a_label_beyond_the_range_of_nanoseconds(day, frequency):
+    x = xr.DataArray([1.0], {"time": np.array([day], "M8[ns]")})
+    found = gridshift.source(x).resample(time=frequency).max().compute()
+    coarse = x.assign_coords(time=x.time.astype("M8[us]"))
+    xr.testing.assert_equal(found, coarse.resample(time=frequency).max())
+
+
+def test_an_array_may_have_nanosecond_dates_that_are_centuries_apart():
+    x = xr.DataArray([1.0, 2], {"time": np.array(["1700", "2200"], "M8[ns]")})
+    found = gridshift.source(x).compute()
+    xr.testing.assert_equal(found, x)
+    assert found.time.dtype == x.time.dtype
+
+
+def test_labels_that_repeat_are_reindexed_with_themselves():
+    x = xr.DataArray([1.0, 2, 3], {"lat": [0.0, 0, 5]})
+    found = gridshift.source(x).reindex(lat=x.lat.values, method="nearest").compute()
+    xr.testing.assert_equal(found, x)
+
+
+def test_the_nearest_text_is_an_equal_one():
+    x = xr.DataArray([1.0], {"site": ["Oslo"]})
+    assert gridshift.source(x).sel(site="Oslo", method="nearest").item() == 1
+    with pytest.raises(RequestRefused, match="text has no nearest"):
+        gridshift.source(x).sel(site="Bergen", method="nearest").item()
+
+
+def test_a_netcdf_file_joins_periods_and_steps_before_1582(tmp_path):
+    time = xr.date_range("0850-12-20", periods=40, freq="6h", calendar="standard")
+    xr.DataArray(np.arange(40.0), {"time": time}, name="x").to_zarr(tmp_path / "in")
+    x = gridshift.source(tmp_path / "in").x
+    both = gridshift.Dataset({"weekly": x.resample(time="7D").max(), "x": x})
+    both.to_netcdf(tmp_path / "out.nc")
+    xr.testing.assert_equal(xr.load_dataset(tmp_path / "out.nc")[[*both]], both.compute())

@@ -281,9 +281,16 @@ def test_a_scalar_of_zero_within_its_bounds_is_read(tmp_path, cluster):
     assert xr.open_zarr(tmp_path / "out")["depth"] == 0
 
 
-@pytest.mark.xfail(reason="`coords` widens the labels, and not the number", raises=AssertionError)
-def test_an_expression_compares_a_label_in_its_own_precision(tmp_path):
-    data = xr.Dataset({"a": ("lat", [1.0, 1, 1])}, {"lat": np.array([0.1, 0.3, 0.5], "f4")})
-    data.to_zarr(tmp_path / "in")
-    gridshift("run", tmp_path / "in", tmp_path / "out", "--expr=b=a * (coords.lat <= 0.3)")
-    assert xr.open_zarr(tmp_path / "out")["b"].values.tolist() == [1, 1, 0]
+@pytest.mark.parametrize("dtype", ["f4", "f8"])
+@pytest.mark.parametrize(
+    "condition",
+    ["lat <= 0.3", "0.3 == lat", "abs(lat) < 0.7", "lat * 10 >= 7", "not_equal(lat, a - 0.7)"],
+)
+def test_an_expression_compares_a_label_in_its_own_precision(tmp_path, cluster, condition, dtype):
+    lat, a = np.array([-0.7, 0.1, 0.3, 0.7], dtype), np.ones(4, "f4")
+    xr.Dataset({"a": ("lat", a)}, {"lat": lat}).to_zarr(tmp_path / "in")
+    text = f"where({condition}, a * lat, -1)"
+    cluster.run(tmp_path / "in", tmp_path / "out", f"--expr=b={text.replace('lat', 'coords.lat')}")
+    is_met = eval(condition, vars(np) | {"a": a, "lat": lat})
+    found = xr.open_zarr(tmp_path / "out")["b"].values
+    np.testing.assert_array_equal(found, np.where(is_met, lat.astype("f8"), -1), strict=True)

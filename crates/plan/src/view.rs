@@ -17,6 +17,10 @@ use gridshift_grid::{
 };
 use serde::{Deserialize, Serialize};
 
+/// How often a chunk repeats a single number, such as the NaN that pads an array. In a concatenation
+/// a reader reserves as much for each such chunk as for the largest of any part (journal 3484).
+const CONSTANT_CHUNK_LENGTH: u64 = 256;
+
 /// How the axes of a stored array lie in an array that takes some of its elements.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct View(pub Vec<ViewedAxis>);
@@ -37,14 +41,17 @@ impl View {
         self.0.iter().filter(move |stored| stored.along == axis)
     }
 
-    /// The chunks of the view's `axis`. Even with repeats, none is larger than a stored chunk.
+    /// The chunks of the view's `axis`. Even with repeats, none is larger than a stored chunk,
+    /// unless the stored array is one number.
     pub(crate) fn chunks(&self, axis: usize) -> AxisChunks {
         let taken = self.behind(axis).filter_map(|stored| Some((stored.indices.as_ref()?, stored)));
         let taken: Vec<_> = taken.collect();
         let Some((first, _)) = taken.first() else {
             return self.behind(axis).next().expect("every axis is stored").chunks.clone();
         };
-        let max_length = self.stored_length(axis);
+        let is_constant = matches!(&self.0[..], [only] if only.chunks.count() == 1)
+            && self.stored_length(axis) == 1;
+        let max_length = if is_constant { CONSTANT_CHUNK_LENGTH } else { self.stored_length(axis) };
         let mut starts: Vec<u64> = Vec::new();
         for (indices, stored) in &taken {
             let mut chunk = 0..0;

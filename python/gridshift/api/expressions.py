@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import functools
 import json
+import math
 import re
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
@@ -48,6 +49,8 @@ _KEEP_TYPES = _names(
 _PASS_VALUES_ON = _names(
     "min max positive negative absolute maximum minimum fmax fmin where mask ffill bfill first last"
 )
+_SHORT_INTEGERS = _names("int8 int16 int32 uint8 uint16 uint32 uint64")
+"""The types that do not hold every integer that the engine computes with."""
 _ENDS_IN_A_SUM = re.compile(r": (sum|mean)( (within|over) \w+)?( \([^()]*\))?$")
 """The `cell_methods` of a mean or a sum."""
 
@@ -59,8 +62,12 @@ def call(function: str, operands: Sequence[Any], order: Sequence[int] | None = N
     """
     if function in COMPARISONS:
         operands = _with_equal_ties(operands)
-    if function in COMPARISONS | _NUMERIC | {"add"} and function not in ("float64", "mask"):
-        operands = [call("float64", [own]) if _has_promoting_gaps(own) else own for own in operands]
+    if function in (COMPARISONS | _NUMERIC | {"add", "multiply"}) - {"float64", "mask"}:
+        # A mask promotes as xarray's padding does. A product of booleans needs no promotion.
+        stored = {"int64"} if function == "multiply" else {"int8", "int64"}
+        operands = [
+            call("mask", [own, True]) if stored & _types_with_gaps(own) else own for own in operands
+        ]
     places = [
         place for place in order or range(len(operands)) if isinstance(operands[place], Variable)
     ]
@@ -112,30 +119,30 @@ def _is_boolean(operand: Any) -> bool:
     )
 
 
-def _has_promoting_gaps(operand: Any) -> bool:
-    """Whether `operand` has its type from the extremes of booleans or bytes that xarray pads.
+def _types_with_gaps(operand: Any) -> set[str | None]:
+    """The stored types of the extremes from which `operand` has its type, if xarray pads those.
 
     It does for an empty period, and for windows. Those are floats there, so two booleans add up to
-    2 (journal 667), and the root of a byte is not taken in float16.
+    2 (journal 667), the root of a byte is not taken in float16, and no integer overflows.
     """
-    return isinstance(operand, Variable) and any(
-        _picks_whole_numbers_with_gaps(operand.source, node)
-        for node in _origins_of_type(operand.node)
+    return {
+        _type_if_padded(operand.source, node)
+        for node in (_origins_of_type(operand.node) if isinstance(operand, Variable) else ())
         if node.op == "aggregate" and node.fields["grouping"] and node.function() in _KEEP_TYPES
-    )
+    }
 
 
 @functools.lru_cache(maxsize=64)
-def _picks_whole_numbers_with_gaps(source: str, aggregate: Node) -> bool:
-    """Asks the engine, unless `aggregate` is known to read wider numbers than bytes."""
+def _type_if_padded(source: str, aggregate: Node) -> str | None:
+    """Asks the engine, unless `aggregate` is known to read only floats and int64."""
 
     def stored(node: Node) -> Any:
         copied = Variable(source, node.then("map", expr=[{"input": 0}]), "", ())
         objects, _ = Computation({"copied values": copied})._planned()
         return json.loads(objects["copied values/zarr.json"])
 
-    may_be_bytes = any(map(_makes_bytes, with_all_inputs([aggregate])))
-    if may_be_bytes or any(map(_may_make_booleans, _origins_of_type(aggregate))):
+    may_be_narrow = any(_SHORT_INTEGERS & _types_of(own) for own in with_all_inputs([aggregate]))
+    if may_be_narrow or any(map(_may_make_booleans, _origins_of_type(aggregate))):
         of_sum = {"functions": [{"name": "sum"}], "min_count": None, "quantile_dim": None}
         flags = aggregate.inputs[0].then("map", expr=[{"input": 0}, {"call": ["isnan", [0]]}])
         total = replace(
@@ -143,22 +150,27 @@ def _picks_whole_numbers_with_gaps(source: str, aggregate: Node) -> bool:
         )
         with contextlib.suppress(RequestRefused):  # The request itself will say why.
             # A sum of booleans has a mask only if it needs one.
-            is_whole = "int" in stored(aggregate)["data_type"]
+            dtype: str = stored(aggregate)["data_type"]
             is_padded = "window" in aggregate.fields["grouping"]
-            return is_whole and (is_padded or "_FillValue" in stored(total)["attributes"])
-    return False
+            if "int" in dtype and (is_padded or "_FillValue" in stored(total)["attributes"]):
+                return dtype
+    return None
 
 
-def _makes_bytes(node: Node) -> bool:
-    types = [node.function()]
-    if node.op == "scan" and node.opened:
-        types = [node.opened.variables[name]["dtype"] for name in node.fields["variables"]]
-    return "int8" in types or "uint8" in types
+def _types_of(node: Node) -> set[str | None]:
+    """The types that a scan reads and does not decode to wider ones, or the function of a cast."""
+    if not (node.op == "scan" and node.opened):
+        return {node.function()}
+    return {
+        stored["dtype"]
+        for stored in (node.opened.variables[name] for name in node.fields["variables"])
+        if stored["bytes"] == math.prod(stored["shape"]) * np.dtype(stored["dtype"]).itemsize
+    }
 
 
 def _may_make_booleans(node: Node) -> bool:
     if node.op == "scan" and node.opened:
-        return _makes_bytes(node)
+        return "int8" in _types_of(node)
     is_of_user = node.op in ("scan", "literal", "function", "pick")
     return is_of_user or node.function() in _PREDICATES | _KEEP_BOOLEANS - _KEEP_TYPES
 

@@ -24,7 +24,7 @@ from gridshift import stores
 from gridshift.api import cell_bounds, label_notes, old_results
 from gridshift.api.computation import VALID_RANGE
 from gridshift.api.open_files import is_still_at
-from gridshift.api.operands import check_are_plain, scalar
+from gridshift.api.operands import check_are_plain, encodable, scalar
 from gridshift.api.origins import Origin
 from gridshift.api.provenance import Leaf, NotFromFiles, Piece, pieces
 from gridshift.api.undecoded import coding_in
@@ -151,6 +151,9 @@ def _copy(data: xr.Dataset, folder: Location | None) -> str:
             key: own for key, own in named.items() if str(own).split(":")[0] in data.variables
         }
         array.attrs = _final(array.attrs) | present
+    for name, array in dict(data.variables).items():
+        if array.dtype == "M8[ns]" and (dates := encodable(array.values)).dtype != array.dtype:
+            data[name] = array.dims, dates, array.attrs
     for name in _data_names(data):
         array = data.variables[name]
         chunks, room = [], _COPY_CHUNK_BYTES // array.dtype.itemsize
@@ -164,7 +167,7 @@ def _copy(data: xr.Dataset, folder: Location | None) -> str:
         store = stores.zarr_store(location, read_only=False)
         try:
             data.to_zarr(store, encoding=encoding, consolidated=False, write_empty_chunks=True)
-        except (TypeError, ValueError) as error:  # Such as NaN among the dates of cftime.
+        except (TypeError, ValueError, OverflowError) as error:  # Such as NaN among cftime's dates.
             raise RequestRefused(
                 f"xarray cannot store these values: {error}\n  Convert them to numbers first."
             ) from error

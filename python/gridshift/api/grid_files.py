@@ -29,7 +29,8 @@ def weighted(variable: Variable, scan: Node, request: Mapping[str, Any], has_oth
         return _without_attributes(node) if has_others else node
     target, method = _target(request["regrid"]), request["regrid_method"]
     array = array if has_others else _on_its_own_grid(array)
-    return array.regrid(target, method, weights=request["regrid_weights"])._operand("").node
+    options = {key: request[f"regrid_{key}"] for key in ("weights", "long_steps")}
+    return array.regrid(target, method, **options)._operand("").node
 
 
 def _on_its_own_grid(array: DataArray) -> DataArray:

@@ -149,7 +149,8 @@ def _regridded(variable: Variable, schema: _Schema, request: Mapping[str, Any]) 
     if own is None or target is None:
         return None
     method = request["regrid_method"] or "conservative"
-    matrices = regridding(method, grid := Grid.of(own, "the array"), target, None)
+    grid = Grid.of(own, "the array")
+    matrices = regridding(method, grid, target, request["regrid_long_steps"])
     variable = variable.pinned(schema.digests, grid.sizes, [grid.lat_name, grid.lon_name])
     variable = sparse.regridded(variable, own, matrices)
     bounds = target.stored_bounds()

@@ -136,13 +136,15 @@ def common_date_type(*labels: np.ndarray) -> str | None:
 
 
 def as_dates(dates: np.ndarray, date_type: str) -> np.ndarray:
-    """The same `dates` in another type. NaT keeps them in NumPy's, since cftime has none."""
+    """The same `dates` in another type, if it holds them: cftime lacks NaT, and ns end in 2262."""
     import cftime
 
     if not date_type.startswith(_CFTIME):
         if dates.dtype.kind != "M":
             dates = np.asarray(cftime.date2num(dates, _MICROSECONDS)).astype("datetime64[us]")
-        return dates.astype(date_type)
+        microseconds = dates[~np.isnat(dates)].astype("datetime64[us]").astype("int64")
+        is_too_fine = date_type == "datetime64[ns]" and (abs(microseconds) > 2**63 // 1000).any()
+        return dates if is_too_fine else dates.astype(date_type)
     if dates.dtype.kind != "M" or np.isnat(dates).any():
         return dates
     numbers = dates.astype("datetime64[us]").astype("int64")

@@ -184,15 +184,20 @@ def _labels(name: Hashable, coordinate: AnyVariable) -> dict[str, Any]:
     return _numbers(numbers, attributes | coding)
 
 
+def encodable(values: np.ndarray) -> np.ndarray:
+    """`values`. Dates that are too far apart to be subtracted as nanoseconds get microseconds."""
+    if values.dtype != "M8[ns]" or not values.size:
+        return values
+    coarse = values.astype("M8[us]")
+    is_wide = np.fmax.reduce(coarse, None) - np.fmin.reduce(coarse, None) > _MAX_NANOSECOND_SPAN
+    return coarse if is_wide and not (coarse < values).any() else values
+
+
 def _encoded(name: Hashable, coordinate: AnyVariable) -> tuple[np.ndarray, dict[Any, Any]]:
     """Dates or durations as numbers, and the attributes that decode those."""
     import xarray as xr
 
-    values = coordinate.values
-    if values.dtype == "M8[ns]" and values.size:
-        coarse = values.astype("M8[us]")
-        is_wide = np.fmax.reduce(coarse, None) - np.fmin.reduce(coarse, None) > _MAX_NANOSECOND_SPAN
-        values = coarse if is_wide and not (coarse < values).any() else values
+    values = encodable(coordinate.values)
     encoded = xr.Variable(coordinate.dims, values)
     if values.dtype.kind == "m":
         # The engine knows durations only as the numbers that are stored.

@@ -290,7 +290,8 @@ def _steps_that_are_filled(old: Any, new: Any, method: str) -> np.ndarray:
     if old.dtype.kind == "M" and new.dtype.kind != "M":
         new = type(old)(new)
     labels, points = (xr.Variable("step", np.asarray(own)) for own in (old, new))
-    if len(old) < 2 or not (are_numbers_or_dates(labels) and are_numbers_or_dates(points)):
+    fills_nothing = len(old) < 2 or old.equals(new)  # Only equal labels may repeat.
+    if fills_nothing or not (are_numbers_or_dates(labels) and are_numbers_or_dates(points)):
         return np.full((len(new), 2), -1)
     times, at = (as_numbers(own, labels.values[0]) for own in (labels, points))
     is_far = abs(at - times[old.get_indexer(new, method)]) >= np.median(abs(np.diff(times)))

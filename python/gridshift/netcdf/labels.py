@@ -99,7 +99,11 @@ def _without_padded_dates(dataset: xr.Dataset) -> xr.Dataset:
     """
     for name, dates in dataset.variables.items():
         is_padded = dates.chunks is None and holds_dates(dates) and np.isnan(dates.values).any()
-        if is_padded and decoded(dates).dtype == object:
+        if not is_padded:
+            continue
+        # Beside NaN, xarray may decode all distant dates as NaT.
+        known = xr.Variable("date", dates.values[~np.isnan(dates.values)], dates.attrs)
+        if known.size and decoded(known).dtype == object:
             dataset = dataset.drop_vars([name])
     dataset = dataset.copy()
     for variable in dataset.variables.values():

@@ -329,7 +329,7 @@ def regridding(method: str, source: Grid, target: Grid, long_steps: str | None) 
             return matrices
     raise RequestRefused(
         f"the step {step} may leave out cells, or lie in a coarser part of the grid\n"
-        '  Say which with long_steps="gaps" or "cells" in Python\'s regrid, or give it CF bounds.'
+        '  Say which with long_steps="gaps" or "cells" (--regrid-long-steps), or give it CF bounds.'
     )
 
 

@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import functools
+import itertools
 import random
 import re
 import subprocess
@@ -32,14 +33,16 @@ REDUCES = (
     r"|idxmax|idxmin|each|runs|index|cov|dot|trend|regional|interp|interpolate_na|[fb]fill|differentiate)\("
 )
 """The steps whose results may be float64, whatever xarray's are."""
+TWICE_IN_A_MONTH = set()
+"""The paths of archives with steps of 700 hours, which may be taken for two monthly series."""
 
 
 def lazily(program, paths, options, everything):
     scope = namespace(gridshift, {"home": Path(paths["A"]).parent}, options)
     for name, path in paths.items():
         if any(re.search(rf"\b{name}[.\[]", value.code) for value in program):
-            # Steps of 700 hours can fall twice in a month, and may then be taken for two series.
-            scope[name] = gridshift.source(path, time_overlaps="allow")
+            overlaps = "allow" if path in TWICE_IN_A_MONTH else "error"
+            scope[name] = gridshift.source(path, time_overlaps=overlaps)
     for value in program:
         scope[value.name] = eval(value.code, scope)
     return {own.name: scope[own.name] for own in program} if everything else scope[program[-1].name]
@@ -314,6 +317,11 @@ def check(program, paths, route, options, home, again=None):
         return "traceback", "".join(traceback.format_exc().splitlines(True)[-7:])
 
 
+def has_steps_of_700_hours(times):
+    hours = [(late - early).total_seconds() / 3600 for early, late in itertools.pairwise(times)]
+    return not any(step % 700 for step in hours)
+
+
 HARMLESS = ("same", "same twice", "refused", "overflow")
 
 
@@ -328,6 +336,9 @@ def fuzz(
     times = [own.get_index("time") for own in archives.values() if "time" in own.dims]
     if r.random() < 0.15 and all(own.is_unique for own in times):
         paths = store_as_netcdf(r, archives, home / "netcdf")
+    for name, own in archives.items():
+        if "time" in own.dims and has_steps_of_700_hours(own.get_index("time")):
+            TWICE_IN_A_MONTH.update([paths[name], other_paths[name]])
     outcomes, findings = collections.Counter(), []
     for number in range(programs):
         r = random.Random(f"{seed} {number}")

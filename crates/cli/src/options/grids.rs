@@ -30,6 +30,10 @@ pub struct GridArgs {
     /// How --regrid weights the cells [default: conservative]
     #[arg(long, value_name = "NAME", requires = "regrid", value_parser = ["conservative", "bilinear", "nearest"])]
     regrid_method: Option<String>,
+    /// Whether a few steps that are far longer than their neighbours lie between coarser cells, or
+    /// leave out cells. --regrid asks if it matters
+    #[arg(long, value_name = "KIND", requires = "regrid", conflicts_with = "regrid_weights", value_parser = ["cells", "gaps"])]
+    regrid_long_steps: Option<String>,
     /// Regrid with these weights of CDO, ESMF or xESMF. Those of xESMF need --regrid too
     #[arg(long, value_name = "FILE", conflicts_with = "regrid_method")]
     regrid_weights: Option<String>,

@@ -124,26 +124,30 @@ impl LabelSearch<'_> {
         let by_difference = |difference: &dyn Fn(u64) -> i128| {
             self.indices.clone().min_by_key(|&index| (difference(index).abs(), -difference(index)))
         };
-        let closest = match self.labels {
-            Labels::Integers(values) => {
-                let wanted = self.quarters(label)?;
-                by_difference(&|index| values.difference(index, wanted))
-            }
-            Labels::Floats { values, single_precision } => {
-                let number = self.number(label, *single_precision)?;
-                self.indices.clone().min_by(|a, b| {
-                    let [a, b] = [a, b].map(|index| values[*index as usize] - number);
-                    a.abs().total_cmp(&b.abs()).then(b.total_cmp(&a))
-                })
-            }
-            Labels::Times(times) => {
-                let instant = self.instants(label, times)?.start;
-                by_difference(&|index| times.instant(index) - instant)
-            }
-            Labels::Text(_) => {
-                return Err(self.refuse("text has no nearest", self.describe_labels()));
-            }
-        };
+        let closest =
+            match self.labels {
+                Labels::Integers(values) => {
+                    let wanted = self.quarters(label)?;
+                    by_difference(&|index| values.difference(index, wanted))
+                }
+                Labels::Floats { values, single_precision } => {
+                    let number = self.number(label, *single_precision)?;
+                    self.indices.clone().min_by(|a, b| {
+                        let [a, b] = [a, b].map(|index| values[*index as usize] - number);
+                        a.abs().total_cmp(&b.abs()).then(b.total_cmp(&a))
+                    })
+                }
+                Labels::Times(times) => {
+                    let instant = self.instants(label, times)?.start;
+                    by_difference(&|index| times.instant(index) - instant)
+                }
+                Labels::Text(values) => {
+                    let equal = self.indices.clone().find(|&index| values[index as usize] == label);
+                    Some(equal.ok_or_else(|| {
+                        self.refuse("text has no nearest", self.describe_labels())
+                    })?)
+                }
+            };
         Ok(closest.unwrap_or(self.indices.start))
     }
 

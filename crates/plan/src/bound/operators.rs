@@ -1,8 +1,9 @@
 //! Binds the operators of a plan in order, each by the file of its kind.
 
-use std::rc::Rc;
+use std::{borrow::Cow, rc::Rc};
 
-use gridshift_grid::{Dataset, InvalidRequest};
+use gridshift_grid::{Dataset, InvalidRequest, Labels};
+use gridshift_reduce::Expr;
 
 use super::{
     aggregate,
@@ -15,7 +16,7 @@ use crate::{
     logical::{
         LogicalPlan, invalid_operator,
         literal::Literal,
-        operator::{Operator, Rechunk, Scan, Select, Selector},
+        operator::{Map, Operator, OperatorId, Rechunk, Scan, Select, Selector},
     },
     options::ChunkSize,
 };
@@ -45,7 +46,10 @@ pub(super) fn bind_operators<'a>(
             Operator::Concat(concat) => vec![concat::bind(&mut graph, id, concat, &inputs)?],
             Operator::Relabel(relabel) => relabel::bind(&mut graph, id, &relabel.change, &inputs)?,
             Operator::Rechunk(rechunk) => bind_rechunk(&mut graph, rechunk, inputs[0])?,
-            Operator::Map(map) => vec![map::bind(&mut graph, id, map, &inputs)?],
+            Operator::Map(map) => {
+                let map = comparing_labels_as_stored(map, plan, dataset)?;
+                vec![map::bind(&mut graph, id, &map, &inputs)?]
+            }
             Operator::Aggregate(aggregate) => aggregate::bind(&mut graph, id, aggregate, &inputs)?,
             Operator::Series(series) => series::bind(&mut graph, id, series, inputs[0])?,
             Operator::SparseWeights(weights) => weights::bind(&mut graph, id, weights, &inputs)?,
@@ -60,6 +64,31 @@ pub(super) fn bind_operators<'a>(
         check_array_count(yielded.iter().map(Vec::len).sum())?;
     }
     Ok((graph, yielded))
+}
+
+/// `map`, in whose comparisons labels of `float32` have that type, so that 0.3 equals their 0.3.
+/// Elsewhere [`Operator::Labels`] stay `float64` (journal 3480).
+fn comparing_labels_as_stored<'a>(
+    map: &'a Map,
+    plan: &LogicalPlan,
+    dataset: &Dataset,
+) -> Result<Cow<'a, Map>, InvalidRequest> {
+    let is_single = |&input: &OperatorId| {
+        let Operator::Labels(labels) = &plan.operators()[input] else { return false };
+        matches!(
+            dataset.labels.get(&labels.dim),
+            Some(Labels::Floats { single_precision: true, .. })
+        )
+    };
+    if !map.inputs.iter().any(is_single) {
+        return Ok(Cow::Borrowed(map));
+    }
+    let as_stored = map.inputs.iter().enumerate().map(|(number, input)| {
+        let wide = Expr::input(number);
+        if is_single(input) { Expr::call("float32", &[wide]) } else { Ok(wide) }
+    });
+    let expr = map.expr.substitute_in_comparisons(&as_stored.collect::<Result<Vec<_>, _>>()?)?;
+    Ok(Cow::Owned(Map { expr, ..map.clone() }))
 }
 
 /// The scan of a `source` that the catalog has made of a literal.

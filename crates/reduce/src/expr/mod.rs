@@ -27,7 +27,10 @@ pub use self::{
     checks::Check,
     evaluate::{Evaluator, Registers, Store},
 };
-use self::{functions::Function, types::Type};
+use self::{
+    functions::{Function, Rule},
+    types::Type,
+};
 
 /// The most nodes in one expression. It bounds the evaluator's memory, and the size of a task.
 const MAX_NODES: usize = 256;
@@ -86,6 +89,31 @@ impl Expr {
         })?;
         nodes.truncate(result + 1);
         nodes.try_into()
+    }
+
+    /// Like [`substitute`](Self::substitute), but only within the operands of comparisons.
+    pub fn substitute_in_comparisons(&self, inputs: &[Self]) -> Result<Self, InvalidRequest> {
+        // For each node, its expression outside any comparison, and within one.
+        let mut forms: Vec<[Self; 2]> = Vec::new();
+        for node in &self.0 {
+            forms.push(match node {
+                Node::Input(index) => {
+                    let input = inputs.get(*index).ok_or_else(|| missing_input(*index))?;
+                    [Self::input(*index), input.clone()]
+                }
+                Node::Constant(text) => [Self::constant(text)?, Self::constant(text)?],
+                Node::Call(name, arguments) => {
+                    let call = |is_compared: bool| {
+                        let form = |&used: &usize| forms[used][usize::from(is_compared)].clone();
+                        Self::call(name, &arguments.iter().map(form).collect::<Vec<_>>())
+                    };
+                    let function = Function::find(name)?;
+                    [call(function.rule == Rule::Predicate && function.arity == 2)?, call(true)?]
+                }
+            });
+        }
+        let [outside, _] = forms.swap_remove(forms.len() - 1);
+        Ok(outside)
     }
 
     /// Appends the nodes that `nodes` lacks, and returns the index of the result there.
