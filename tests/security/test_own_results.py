@@ -16,6 +16,7 @@ from inotify_simple import INotify, flags
 
 import gridshift as gs
 from support import BINARY, MAIN_JOB, Cluster, files, gridshift, tree_hashes, wait_until
+from support.clients import wire
 from support.data.archives import chunk_path, synthetic, weather, write
 from support.events import log_filter
 from support.faults import Gate, Held, exchange
@@ -480,6 +481,53 @@ def test_a_job_reads_several_results_of_a_team(site, common):
     for year in (2019, 2020):
         site.do("ada", "run", synthetic(str(year), "2x2"), common / f"{year}.zarr", *MEAN)
     site.do("bo", "run", common / "20*.zarr", common / "both.zarr", "--var=t2m")
+
+
+def pass_of(result: Path) -> int:
+    (records,) = (path for path in (result / "__gridshift").iterdir() if len(path.name) == 16)
+    salts = [json.loads(record.read_text())["salt"] for record in records.glob("pass.json")]
+    return (int(records.name, 16) + sum(salts)) % 2**64
+
+
+def age_passes(folder: Path, seconds: int):
+    for record in folder.glob("*/__gridshift/*/pass.json"):
+        fields = json.loads(record.read_text())
+        record.write_text(json.dumps(fields | {"drawn_unix_s": fields["drawn_unix_s"] - seconds}))
+
+
+def is_accepted_with(site, kept_pass: int, source: Path, dest: Path) -> bool:
+    with site.channel("bo") as channel:
+        reply = channel.submit(wire.submission(source, dest, shown=(UIDS["bo"], kept_pass)))
+    assert reply.startswith(wire.ACCEPTED) or b"is a private result of ada" in reply
+    return reply.startswith(wire.ACCEPTED)
+
+
+def test_a_pass_that_a_groups_former_member_has_kept_expires(site, common):
+    os.chown(common, -1, TEAM_GID)
+    common.chmod(0o2755)
+    sources = [common / f"{year}.zarr" for year in (2019, 2020)]
+    for source in sources:
+        site.do("ada", "run", synthetic(source.stem, "2x2"), source, *MEAN)
+    for turn, age_s in enumerate([0, 301, -3600]):
+        age_passes(common, age_s)
+        kept = [pass_of(source) for source in sources]
+        assert not is_accepted_with(site, kept[0], sources[0], site.bo / "kept.zarr")
+        assert pass_of(sources[1]) != kept[1]
+        assert is_accepted_with(site, pass_of(sources[0]), sources[0], common / f"new-{turn}.zarr")
+
+    age_passes(common, 301)
+    command = (site.binary, "run", common / "20*.zarr", common / "both.zarr", "--var=t2m")
+    for groups, status in [(f"--groups={TEAM_GID}", 0), ("--clear-groups", 2)]:
+        done = site.shell("bo", *command, f"--cluster={site.folder}", options=(groups,))
+        assert done.returncode == status, done.stderr
+
+
+@pytest.mark.xfail(reason="the nodes cannot give it a new pass", raises=AssertionError)
+def test_the_pass_of_a_result_that_the_nodes_cannot_write_expires(site, common):
+    copy = f"cp -r private.zarr own.zarr; chown -R {UIDS['ada']}:{UIDS['nodes']} own.zarr"
+    subprocess.run(f"{copy}; chmod -R u=rwX,g=rX,o= own.zarr", shell=True, cwd=common, check=True)
+    source = common / "own.zarr"
+    assert not is_accepted_with(site, pass_of(source), source, common / "copy.zarr")
 
 
 def test_naming_its_owners_account_opens_no_private_result(site, common):

@@ -140,11 +140,18 @@ def logical_plan(chunks, reduce) -> str:
     return json.dumps({"version": 3, "operators": operators})
 
 
-def submission(source, dest, *, job=None, chunks=(), reduce=(MEAN,), user=None) -> bytes:
-    """By default, asks for the mean of all variables. `chunks` are pairs of a name and a length."""
+def submission(
+    source, dest, *, job=None, chunks=(), reduce=(MEAN,), user=None, shown=None
+) -> bytes:
+    """By default, asks for the mean of all variables. `chunks` are pairs of a name and a length.
+
+    `shown` is an account's id and the pass of a result.
+    """
     request = text(logical_plan(chunks, reduce))
     owner = b"\1" + text(user) if user else b"\0"
     places = text(job or secrets.token_hex(8)) + text(source) + text(dest)
     resuming = b"\0"
+    flags = bytes(5)
+    account = b"\1" + number(shown[0]) + number(1) + number(shown[1]) if shown else b""
     # Trailing zeros are ignored, so this outlasts a new option that is off by default.
-    return SUBMIT + places + request + resuming + owner + bytes(8)
+    return SUBMIT + places + request + resuming + owner + flags + account + bytes(3)

@@ -7,7 +7,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use gridshift_failure::FailureKind;
@@ -310,7 +310,7 @@ impl Policy {
         passes: Option<Vec<u64>>,
     ) -> Requester {
         let public = self.grants.read.iter().cloned().collect();
-        Requester { user: user.to_owned(), uid, passes, public }
+        Requester { user: user.to_owned(), uid, passes, shown_at: SystemTime::now(), public }
     }
 
     /// Whether any holder of a token may write what `real_source` names. Its links are resolved.

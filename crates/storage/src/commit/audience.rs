@@ -1,19 +1,16 @@
-//! What a result's list of permissions does not tell about its readers (journals 3150 and 3152).
+//! What a result's list of permissions does not tell about its readers (journal 3150).
 //!
 //! A *repeater* is an account that was let in only because its user has repeated the result's request.
 //! That shows that they could compute these values, so they stay only until the values change.
-//!
-//! A *pass* is a number that only a reader of the result can know. A token is tied to no account, so its
-//! holder shows the pass to have the nodes read a shared result.
 
 use std::{
     collections::BTreeSet,
     io::{self, Read},
 };
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::{Destination, records::layout};
+use super::{Destination, pass::Pass, records::layout};
 use crate::{
     Result, acl,
     fs::{OpenRoot, if_found},
@@ -21,72 +18,43 @@ use crate::{
 
 /// Has room for all accounts of the longest list of permissions.
 const MAX_RECORD_BYTES: u64 = 128 << 10;
-/// The most names of one folder that are searched for passes. Theirs take 200 kB of a request.
-const MAX_SIBLINGS: usize = 20_000;
 
 /// The record of one result's readers. Most results have none.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Audience {
-    /// Added to the claim's id, this is the pass. It is drawn anew whenever a reader may have left.
-    salt: u64,
     repeaters: BTreeSet<u32>,
 }
 
 impl Audience {
     /// The record of the claim `id` in the open DEST `root`.
     fn read(root: &OpenRoot, id: u64) -> io::Result<Self> {
-        let opened = root.find(layout::readers(id).as_ref()).and_then(|record| record.open());
-        let mut bytes = Vec::new();
-        if let Some(file) = if_found(opened)? {
-            file.take(MAX_RECORD_BYTES).read_to_end(&mut bytes)?;
-        }
-        Ok(serde_json::from_slice(&bytes).unwrap_or_default())
+        read_record(root, layout::readers(id).as_ref())
     }
 
     fn write(&self, root: &OpenRoot, id: u64) -> io::Result<()> {
         root.replace(layout::readers(id).as_ref(), serde_json::to_vec(self)?)
     }
 
-    /// The pass of the result with the claim `id`.
-    pub fn pass(root: &OpenRoot, id: u64) -> io::Result<u64> {
-        Ok(id.wrapping_add(Self::read(root, id)?.salt))
-    }
-
     /// Records that the result has no repeaters, and voids its pass.
     pub fn renew(root: &OpenRoot, id: u64) -> io::Result<()> {
-        Self { salt: rand::random(), repeaters: BTreeSet::new() }.write(root, id)
+        Pass::draw(root, id)?;
+        Self::default().write(root, id)
     }
 }
 
+/// The record `key` of a result, or the default if it has none that can be decoded.
+pub(super) fn read_record<T: Default + DeserializeOwned>(
+    root: &OpenRoot,
+    key: &str,
+) -> io::Result<T> {
+    let mut bytes = Vec::new();
+    if let Some(file) = if_found(root.find(key).and_then(|record| record.open()))? {
+        file.take(MAX_RECORD_BYTES).read_to_end(&mut bytes)?;
+    }
+    Ok(serde_json::from_slice(&bytes).unwrap_or_default())
+}
+
 impl Destination {
-    /// The pass of the result in this folder, if this process may read it.
-    pub async fn pass(&self) -> Option<u64> {
-        let pass = self.in_result("look at", Audience::pass);
-        pass.await.ok()?
-    }
-
-    /// The passes of the results directly in this folder that this process may read.
-    pub async fn passes_inside(&self) -> Vec<u64> {
-        let parent = self.clone();
-        let passes = move |root: io::Result<OpenRoot>| {
-            let root = root?;
-            let pass = |entry: std::fs::DirEntry| {
-                crate::watch::pulse();
-                let result = root.enter(entry.file_name().to_str()?).ok()?;
-                Audience::pass(&result, parent.claim_record_in(&result).ok()??.id).ok()
-            };
-            let entries = parent.location().as_path().map(std::fs::read_dir).transpose()?;
-            Ok(entries
-                .into_iter()
-                .flatten()
-                .flatten()
-                .take(MAX_SIBLINGS)
-                .filter_map(pass)
-                .collect())
-        };
-        self.client.in_folder("look at", passes).await.ok().flatten().unwrap_or_default()
-    }
-
     /// Lets the account `uid` read these values of the result, unless it has shown by one of its
     /// `passes` that it can. The id of a group that may read counts too: a false one only forfeits access.
     pub async fn admit_repeater(&self, uid: u32, passes: Vec<u64>) -> Result<()> {
@@ -94,7 +62,7 @@ impl Destination {
             let (folder, mut audience) = (root.open_folder()?, Audience::read(root, id)?);
             let is_member =
                 acl::reading_groups(&folder)?.into_iter().any(|gid| passes.contains(&gid.into()));
-            if is_member || passes.contains(&Audience::pass(root, id)?) {
+            if is_member || passes.contains(&Pass::of(root, id)?) {
                 return Ok(());
             }
             acl::add_guest(&folder, uid, |named| {
@@ -132,7 +100,7 @@ impl Destination {
 
     /// Does `work` on the open folder of the result and the id of its claim. `None` if there is no such
     /// result on a file system.
-    async fn in_result<T: Send + 'static>(
+    pub(super) async fn in_result<T: Send + 'static>(
         &self,
         action: &'static str,
         work: impl FnOnce(&OpenRoot, u64) -> io::Result<T> + Send + 'static,

@@ -52,6 +52,7 @@ mod metadata;
 mod metadata_format;
 mod occupancy;
 mod ownership;
+mod pass;
 mod pending;
 pub(crate) mod privacy;
 pub(crate) mod probe;

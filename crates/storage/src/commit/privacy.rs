@@ -6,6 +6,7 @@
 use std::{
     io::{self, Read},
     sync::Arc,
+    time::SystemTime,
 };
 
 use async_trait::async_trait;
@@ -14,8 +15,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Claim, Destination,
-    audience::Audience,
     claim::{ClaimRecord, MAX_CLAIM_BYTES},
+    pass::Pass,
     records::layout,
 };
 use crate::{
@@ -36,6 +37,8 @@ pub struct Requester {
     /// The [passes](Destination::pass) by which the client shows that it can read shared results.
     /// `None` if none is asked for, since the job has been admitted.
     pub passes: Option<Vec<u64>>,
+    /// When the passes were shown. They do not expire while the request waits, or is planned.
+    pub shown_at: SystemTime,
     /// The folders that the operator lets every user read, with all results in them.
     pub public: Vec<Location>,
 }
@@ -66,17 +69,31 @@ impl Requester {
 
     /// The other user whose `result` is in `folder`, unless they have shared it.
     fn owner_if_closed(&self, result: &Location, folder: &OpenRoot) -> io::Result<Option<String>> {
-        let store = result.clone().confined().open().map_err(io::Error::other)?;
-        let claim = Destination::new(store, result.clone()).claim_record_in(folder)?;
+        let claim = confined_dest(result)?.claim_record_in(folder)?;
         let Some(ClaimRecord { id, user: Some(owner), .. }) = claim else { return Ok(None) };
         let opened = || folder.open_folder();
         if owner == self.user || acl::is_open_to_all(&opened()?)? {
             return Ok(None);
         }
-        let pass = Audience::pass(folder, id)?;
-        let is_shown = self.passes.as_ref().is_none_or(|passes| passes.contains(&pass));
-        Ok((!(is_shown && acl::is_shared_with(&opened()?, self.uid)?)).then_some(owner))
+        if !acl::is_shared_with(&opened()?, self.uid)? {
+            return Ok(Some(owner));
+        }
+        let Some(passes) = &self.passes else { return Ok(None) };
+        if Pass::renew_if_expired(folder, id, self.shown_at).map_err(io::Error::other)?
+            && let Some((parent, _)) = result.split_name()
+        {
+            // A glob would otherwise be refused, and planned again, for each result that it matches.
+            confined_dest(&parent)
+                .and_then(|parent| parent.renew_passes_inside(self.shown_at))
+                .ok();
+        }
+        Ok((!passes.contains(&Pass::of(folder, id)?)).then_some(owner))
     }
+}
+
+fn confined_dest(folder: &Location) -> io::Result<Destination> {
+    let store = folder.clone().confined().open().map_err(io::Error::other)?;
+    Ok(Destination::new(store, folder.clone()))
 }
 
 fn is_dead_end(error: &io::Error) -> bool {

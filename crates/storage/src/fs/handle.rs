@@ -364,7 +364,7 @@ pub(super) struct UnfinishedFile {
     target: PathHandle,
     /// `None` once the name is gone, since another writer may then take it.
     name: Mutex<Option<String>>,
-    file: File,
+    pub(super) file: File,
 }
 
 impl UnfinishedFile {

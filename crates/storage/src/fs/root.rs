@@ -160,6 +160,15 @@ impl OpenRoot {
         self.prepare(key)?.write(&bytes.into(), true)
     }
 
+    /// Like [`Self::replace`], for a file that all may read who can get to it, whatever the umask.
+    pub fn replace_readable(&self, key: &str, bytes: Vec<u8>) -> io::Result<()> {
+        let unfinished = self.prepare(key)?.begin_file()?;
+        // Some file systems have no modes.
+        unfinished.file.set_permissions(Permissions::from_mode(0o644)).ok();
+        unfinished.write_at(0, &bytes.into())?;
+        unfinished.finish(true)
+    }
+
     /// Durably moves the folder `from` to `to`, or `exchanges` the two. False if the file system cannot do that.
     pub fn rename_folder(&self, from: &str, to: &str, exchanges: bool) -> io::Result<bool> {
         let (source, target) = (self.find(from)?, self.find(to)?);

@@ -192,8 +192,11 @@ impl Acceptor {
         let (context, AuthorizedSubmission { request, policy, .. }) = (&self.context, authorized);
         let caller = &request.caller;
         let access = policy.read_access(caller, context.scope.host().stores()).await?;
-        let requester =
-            caller.user().map(|user| policy.requester(user, request.uid(), Some(request.passes())));
+        let requester = caller.user().map(|user| {
+            let mut requester = policy.requester(user, request.uid(), Some(request.passes()));
+            requester.shown_at -= authorized.received_at.elapsed();
+            requester
+        });
         results::check_may_repeat(requester.clone(), &authorized.real_dest).await?;
         let asker = (caller, access, requester);
         let submission = (&request.submission, request.is_rerun);

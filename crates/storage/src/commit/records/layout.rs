@@ -4,7 +4,8 @@
 //! __gridshift/claim.json                    the request's hash, and the claim's id
 //! __gridshift/ID/contents.json              what a whole result consists of
 //!                withheld.json              documents that wait for their arrays' chunks
-//!                readers.json               who has repeated its request, and what its readers can show
+//!                readers.json               who has repeated its request
+//!                pass.json                  what its readers can show
 //!                generations/1              the job that took generation 1
 //!                generations/1.closed       that job has ended, or if this is not empty, was taken back
 //!                generations/1.checked      it may make its result visible, or if this is empty, has failed
@@ -53,7 +54,7 @@ pub(crate) const TRASH_PREFIX: &str = "trash-";
 /// Whether `key`, a file or a folder of DEST, has a name that the commit protocol gives.
 pub fn is_bookkeeping(key: &std::path::Path) -> bool {
     const WORDS: &str = "checked checkpoints checksums claim closed contents copy create delete edit earlier \
-                         generations guard index intent json kept masks markers new next outline pending probe \
+                         generations guard index intent json kept masks markers new next outline pass pending probe \
                          published readers renamed repeated revisions slots staged staging trash update upload \
                          withheld zarr";
     let is_own = |word: &str| {
@@ -88,6 +89,10 @@ pub(crate) fn checkpoints(id: u64) -> Path {
 
 pub(crate) fn readers(id: u64) -> Path {
     home(id).join("readers.json")
+}
+
+pub(crate) fn pass(id: u64) -> Path {
+    home(id).join("pass.json")
 }
 
 pub(crate) fn intermediates(id: u64) -> Path {
