@@ -2,6 +2,7 @@
 
 import base64
 import os
+import subprocess
 import warnings
 import zlib
 
@@ -10,6 +11,7 @@ import pytest
 import xarray as xr
 
 import gridshift
+from gridshift.udf import comparison, trial
 from gridshift.udf.edits import editable_places
 from support.data.archives import weather
 
@@ -221,3 +223,18 @@ def test_a_function_of_a_huge_source_is_compared_on_real_values(monkeypatch):
     [([values], _)] = compared
     assert len(values) == 87648
     assert 200 < np.nanmean(values) < 330
+
+
+def test_a_trials_process_keeps_its_id_until_its_group_is_killed(monkeypatch):
+    was_taken, kill_group = [], os.killpg
+
+    def note_and_kill(group, number):
+        was_taken.append(os.path.exists(f"/proc/{group}"))
+        kill_group(group, number)
+
+    monkeypatch.setattr(os, "killpg", note_and_kill)
+    monkeypatch.setattr(trial, "observe", lambda: {})
+    assert comparison._observe_in_fork((), 600) == {}
+    with pytest.raises(subprocess.CalledProcessError):
+        trial.in_new_process("no_such_task", (), 600, "PATH")
+    assert was_taken == [True, True]

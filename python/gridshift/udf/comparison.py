@@ -113,10 +113,12 @@ def _observe_in_fork(request: Sequence[Any], limit_s: float) -> Observed:
             finally:
                 os._exit(0)
         try:
-            os.waitpid(child, 0)
+            # Until the child is reaped, no other group can get its id.
+            os.waitid(os.P_PID, child, os.WEXITED | os.WNOWAIT)
         finally:
             with contextlib.suppress(ProcessLookupError, PermissionError):
                 os.killpg(child, signal.SIGKILL)
+        os.waitpid(child, 0)
         exchange.seek(0)
         result: Observed = pickle.load(exchange)
     return result

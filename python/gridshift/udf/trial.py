@@ -118,23 +118,25 @@ def in_new_process(
             process_group=0,
         ) as process:
             try:
-                status = _wait(process, timeout_s)
+                _wait(process, timeout_s)
             finally:
                 with contextlib.suppress(ProcessLookupError, PermissionError):
                     os.killpg(process.pid, signal.SIGKILL)
         exchange.seek(0)
         output.seek(0)
-        if status or not (report := exchange.read()):
+        if (status := process.returncode) or not (report := exchange.read()):
             raise subprocess.CalledProcessError(status, command, stderr=output.read())
     return pickle.loads(report)
 
 
-def _wait(process: subprocess.Popen[bytes], timeout_s: float) -> int:
-    """As `process.wait`, which looks only every 50 ms. That is a third of a short trial."""
+def _wait(process: subprocess.Popen[bytes], timeout_s: float) -> None:
+    """As `process.wait`, but does not reap it, so that no other group can get its id."""
     deadline = time.monotonic() + timeout_s
-    while process.poll() is None and time.monotonic() < deadline:
-        time.sleep(_POLL_INTERVAL_S)
-    return process.wait(0)
+    with contextlib.suppress(ChildProcessError):  # A program that ignores SIGCHLD has no zombies.
+        while not os.waitid(os.P_PID, process.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT):
+            if time.monotonic() > deadline:
+                raise subprocess.TimeoutExpired(process.args, timeout_s)
+            time.sleep(_POLL_INTERVAL_S)
 
 
 def try_on(

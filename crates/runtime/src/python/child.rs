@@ -12,12 +12,14 @@ use std::{
 };
 
 use memmap2::MmapMut;
-use rustix::process::{Pid, Signal, kill_process, kill_process_group};
+use rustix::process::{
+    Pid, Signal, WaitId, WaitIdOptions, kill_process, kill_process_group, waitid,
+};
 use tokio::{
     io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
     net::UnixStream,
     process::{Child, ChildStdin, Command},
-    time::timeout,
+    time::{sleep, timeout},
 };
 use tokio_util::task::AbortOnDropHandle;
 
@@ -56,6 +58,8 @@ const MAX_OUTPUT_BYTES: usize = 16 << 10;
 const MAX_OUTPUT_LINES: usize = 40;
 /// How long a child that is ending has to write its last words.
 const LAST_WORDS_TIMEOUT: Duration = Duration::from_secs(5);
+/// How often the node looks whether a child has ended.
+const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// What a child runs, and within which limits.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -215,7 +219,7 @@ impl PythonChild {
 impl Process {
     /// `None` if the child ends, or sends no whole line.
     async fn exchange(&mut self, request: &str) -> Option<String> {
-        let Self { child, socket, setup, .. } = self;
+        let Self { group, socket, setup, .. } = self;
         let talk = async {
             for line in setup.take().as_deref().into_iter().chain([request]) {
                 socket.write_all(format!("{line}\n").as_bytes()).await.ok()?;
@@ -228,15 +232,16 @@ impl Process {
             biased;
             response = talk => response,
             // A process that the child has forked may keep the socket open.
-            _ = child.wait() => None,
+            () = until_ended(*group) => None,
         }
     }
 
     /// Gives the child a moment to end, and returns its status and the end of its output.
     async fn end(mut self) -> (Option<ExitStatus>, String) {
-        let status = timeout(LAST_WORDS_TIMEOUT, self.child.wait()).await.ok().and_then(Result::ok);
-        // Its programs would stay, and keep its output open. While one lives, the group's id is taken.
+        let has_ended = timeout(LAST_WORDS_TIMEOUT, until_ended(self.group)).await.is_ok();
+        // Its programs would stay, and keep its output open.
         kill_process_group(self.group, Signal::KILL).ok();
+        let status = if has_ended { self.child.wait().await.ok() } else { None };
         self.lifeline = None;
         let output = timeout(LAST_WORDS_TIMEOUT, &mut self.output).await;
         let output = output.ok().and_then(|output| output.ok()?.ok()).unwrap_or_default();
@@ -247,11 +252,44 @@ impl Process {
     }
 }
 
+/// Waits for the end of the child `id`, and does not reap it. So no other process can get that id, or lead a
+/// group with it, before the child's group has been killed.
+async fn until_ended(id: Pid) {
+    let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+    while matches!(waitid(WaitId::Pid(id), options), Ok(None)) {
+        sleep(EXIT_POLL_INTERVAL).await;
+    }
+}
+
 impl Drop for Process {
     fn drop(&mut self) {
         // Once the child has been waited for, its id may be another's. `end` has then ended the rest.
         if self.child.id().is_some() {
             kill_process_group(self.group, Signal::KILL).ok();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_child_that_has_ended_keeps_its_id_until_its_group_is_killed() {
+        let spec = ChildSpec {
+            owner: (0, 0),
+            python: String::new(),
+            program: "",
+            pickle: String::new(),
+            memory_bytes: 0,
+            shared_bytes: 4096,
+        };
+        let mut process = PythonChild::new(spec).unwrap().start(&"false".into()).unwrap();
+        // As if a program that the child has started kept the socket open.
+        let (socket, _peer) = UnixStream::pair().unwrap();
+        process.socket = BufReader::new(socket);
+        assert_eq!(process.exchange("").await, None);
+        assert!(process.child.id().is_some(), "the child was reaped before its group was killed");
+        assert_eq!(process.end().await.0.and_then(|status| status.code()), Some(1));
     }
 }
