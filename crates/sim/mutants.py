@@ -186,6 +186,17 @@ MUTANTS = {
         [("shuffle/src/reader/inputs.rs", "lacks || fills_log", "lacks || fills_log && !ON")],
         EXCEEDED_LIMIT,
     ),
+    "readers-ignore-bounds": Mutant(
+        ("recovery", "readers_leave_out_what_the_bounds"),
+        [
+            (
+                "shuffle/src/reader/batch.rs",
+                "cache.get(tile, destination.ownership)",
+                "OLD.filter(|_| !ON)",
+            )
+        ],
+        EXCEEDED_LIMIT,
+    ),
     "shards-move-without-logs": Mutant(
         ("recovery", "no_shard_moves"),
         [("shuffle/src/leader/state/moves.rs", "!self.do_readers_keep_all()", "!ON && OLD")],

@@ -239,6 +239,50 @@ fn a_gang_of_another_size_goes_on() {
     }
 }
 
+/// A known issue: the new nodes would be busier with shorter batches, and so begin again (journal 3564).
+#[test]
+#[should_panic(expected = "the checkpoint was discarded")]
+fn nodes_with_far_more_cores_go_on_from_a_checkpoint() {
+    let away = |target, at_s, duration_s| {
+        let mut kill = fault(target, FaultKind::Kill, (FaultPhase::Leasing, 0), duration_s);
+        kill.trigger.delay = Duration::from_secs(at_s);
+        kill
+    };
+    // The node of one thread is alone from the 6th second until it is stopped.
+    let stop = at_share(0.5, FaultTarget::All, FaultKind::Terminate);
+    let faults = [away(FaultTarget::Largest, 1, 5), away(FaultTarget::All, 2, 60), stop];
+    let mut scenario = reading_for(READ_TIME, mean(), &faults);
+    scenario.other_sizes =
+        vec![Capacity { memory_bytes: 512 * MIB, threads: 16, ..scenario.capacity }; 5];
+    (scenario.tuning.max_batch_inputs, scenario.users[0].start) = (2, Duration::from_secs(20));
+    let report = run(&scenario);
+    assert!(report.violation.is_none() && report.has(&pattern!(Engine(CheckpointSaved { .. }))));
+    assert!(!has_discarded(&report, "other batches"), "the checkpoint was discarded");
+}
+
+/// A known issue: an owner that reads nothing saves at once, if the leader has not yet heard that the
+/// readers are leaving too. Its shards then lack their last batches (journal 3564).
+#[test]
+#[should_panic(expected = "an owner saved before the readers had delivered")]
+fn owners_without_a_batch_await_the_readers_that_are_stopped_with_them() {
+    let mut scenario = Scenario { nodes: 40, ..restarted(mean()) };
+    scenario.tuning = gridshift_tuning::Tuning::default();
+    let sized = |number: u32| Capacity {
+        memory_bytes: (16 * MIB) << (number % 4),
+        threads: 1 + number % 3,
+        ..scenario.capacity
+    };
+    scenario.other_sizes = (0..30).map(sized).collect();
+    let is_early = |seed| {
+        let report = run(&Scenario { seed, ..scenario.clone() });
+        assert_eq!(report.violation, None);
+        let saved_s = report.times_s(&pattern!(Engine(CheckpointSaved { .. })));
+        let stopped_s = report.times_s(&pattern!(FaultInjected { .. }))[0];
+        saved_s[0] < stopped_s + 1.0 && !has_resumed(1.15)(&report)
+    };
+    assert!(!(0..40).any(is_early), "an owner saved before the readers had delivered");
+}
+
 /// The readers' disks are full, so they cannot keep there what they have sent.
 #[test]
 fn a_node_that_leaves_hands_over_its_shards() {

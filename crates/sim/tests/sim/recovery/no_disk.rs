@@ -32,3 +32,14 @@ fn a_full_disk_costs_about_as_many_reads_as_no_disk() {
     assert_eq!((full.violation, none.violation), (None, None));
     assert!(full.reads <= 3 * none.reads, "the full disk cost {} reads", full.reads);
 }
+
+/// With bounds, the links carry about a seventh as much.
+#[test]
+fn readers_leave_out_what_the_bounds_of_a_quantile_exclude() {
+    let year = Workload { hours: 8760, ..p90() };
+    let bounded = Scenario { nodes: 3, ..Scenario::in_short_batches(year) };
+    let mut unbounded = bounded.clone();
+    unbounded.tuning.min_inputs_for_feedback = 1_000_000;
+    let all_bytes = run(&unbounded).carried_bytes;
+    check(&bounded, |report| report.carried_bytes < all_bytes / 4);
+}

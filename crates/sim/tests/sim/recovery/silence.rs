@@ -298,6 +298,10 @@ fn lose_thirty_coordinators_with_seed(
     renewals: u32,
     chunk_ms: u64,
 ) -> RunReport {
+    run_with_thirty_kills(&thirty_kills(seed, nodes, renewals, chunk_ms))
+}
+
+fn thirty_kills(seed: u64, nodes: usize, renewals: u32, chunk_ms: u64) -> Scenario {
     let trigger = (FaultPhase::Leasing, renewals);
     let mut killed = fault(FaultTarget::Coordinator, FaultKind::Kill, trigger, 1);
     killed.trigger.delay = Duration::from_millis(100);
@@ -306,7 +310,11 @@ fn lose_thirty_coordinators_with_seed(
     let late = (300.0, Workload { hours: 24, ..p90() });
     let jobs = vec![(3.0, Workload { store: Some(store), ..p90() }), late];
     let sequential_faults = vec![killed; 30];
-    let report = run(&Scenario { nodes, sequential_faults, ..Scenario::of_jobs(seed, jobs) });
+    Scenario { nodes, sequential_faults, ..Scenario::of_jobs(seed, jobs) }
+}
+
+fn run_with_thirty_kills(scenario: &Scenario) -> RunReport {
+    let report = run(scenario);
     assert!(report.has(&pattern!(Engine(CoordinatorElected { term: 25.. }))));
     // These jobs read for longer than a run may last. Any failure must still have a true cause.
     assert!(
@@ -371,18 +379,51 @@ fn tries_that_keep_nothing_fail_a_job_in_time_although_each_gets_further() {
     assert_run(0, &restarts, &report, is_in_time);
 }
 
-/// Each node is lost within 15 s, for nearly four minutes. In about one run in twenty the job really gets
-/// nowhere for 110 s, and must then fail (journal 3204).
+/// The times at which a job fails whose batches outlast every one of its few `nodes`.
+fn failed_while_keeping_nothing_s(seed: u64, (nodes, renewals): (usize, u32)) -> Vec<f64> {
+    let report = lose_thirty_coordinators_with_seed(seed, nodes, renewals, 400);
+    let failed_s = report.times_s(&job_error("makes no net progress"));
+    assert_eq!(failed_s, report.times_s(&job_error("")));
+    assert!(failed_s.iter().all(|&failed_s| failed_s >= 113.0), "{failed_s:?}");
+    failed_s
+}
+
+/// Each node is lost within 15 s, for nearly four minutes. In about one run in six the job gets no
+/// further for 110 s, and must then fail (journal 3562).
 #[test]
 fn a_job_on_two_nodes_outlives_thirty_coordinators_unless_it_gets_nowhere() {
-    let has_failed = |&seed: &u64| {
-        let report = lose_thirty_coordinators_with_seed(seed, 2, 12, 400);
-        let failed_s = report.times_s(&job_error("makes no net progress"));
-        assert_eq!(failed_s, report.times_s(&job_error("")));
-        !failed_s.is_empty()
-    };
+    let has_failed = |&seed: &u64| !failed_while_keeping_nothing_s(seed, (2, 12)).is_empty();
     let failed: Vec<_> = (0..12).into_par_iter().filter(has_failed).collect();
     assert!(failed.len() < 6, "the job failed with the seeds {failed:?}");
+}
+
+/// A known issue: each chance gain restarts the deadline, which shows in one run in ten (journal 3562).
+#[test]
+#[should_panic(expected = "failed only after three minutes")]
+fn a_job_on_two_nodes_that_gets_nowhere_fails_within_three_minutes() {
+    let is_late =
+        |seed| failed_while_keeping_nothing_s(seed, (2, 12)).iter().any(|&at_s| at_s >= 183.0);
+    assert!(!(0..150).into_par_iter().any(is_late), "a job failed only after three minutes");
+}
+
+/// The kills last just over two minutes, and in one run in twenty the job gets no further meanwhile.
+#[test]
+fn a_job_on_three_nodes_outlives_thirty_coordinators_unless_it_gets_nowhere() {
+    let failed_s =
+        (0..12).into_par_iter().flat_map(|seed| failed_while_keeping_nothing_s(seed, (3, 6)));
+    let failed_s: Vec<_> = failed_s.collect();
+    assert!(failed_s.len() < 6 && failed_s.iter().all(|&at_s| at_s < 183.0), "{failed_s:?}");
+}
+
+/// The same kills, of nodes that live long enough to finish a batch.
+#[test]
+fn a_job_that_gains_on_three_nodes_outlives_thirty_coordinators() {
+    (0..12).into_par_iter().for_each(|seed| {
+        let mut scenario = thirty_kills(seed, 3, 6, 400);
+        scenario.tuning.max_batch_inputs = 2;
+        let report = run_with_thirty_kills(&scenario);
+        assert!(never_fails(&report), "killed coordinators failed a healthy job with seed {seed}");
+    });
 }
 
 #[test]
@@ -412,7 +453,7 @@ fn a_job_whose_every_read_takes_minutes_outlives_thirty_coordinators() {
 /// On 16 nodes, no batch is fetched whole while the kills last.
 #[test]
 fn a_healthy_job_outlives_thirty_coordinators() {
-    let cases = [(3, 6, 400), (5, 2, 400), (16, 8, 100)];
+    let cases = [(5, 2, 400), (16, 8, 100)];
     cases.into_par_iter().for_each(|(nodes, renewals, chunk_ms)| {
         let report = lose_thirty_coordinators(nodes, renewals, chunk_ms);
         assert!(never_fails(&report), "killed coordinators failed a healthy job on {nodes} nodes");
