@@ -1402,3 +1402,8 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [3483](3483-long-steps-on-the-command-line.md) The command line could not regrid a grid with a short coarser part
 - [3484](3484-padding-in-chunks-of-one-element.md) Points of a padded array needed far more memory than was planned
 - [3485](3485-further-finds-of-the-random-programs.md) Further finds of the random programs
+- [3560](3560-a-kept-pass-outlived-its-group.md) A kept pass outlived its holder's membership of a group
+- [3561](3561-a-group-was-killed-after-its-leader-was-reaped.md) A process group was killed after its leader had been reaped
+- [3562](3562-the-healthy-job-kept-nothing.md) The healthy job of a test kept nothing, and survived by chance
+- [3563](3563-three-weaker-tests.md) Three tests that had got weaker
+- [3564](3564-checkpoints-and-recent-objects-run.md) Discarded checkpoints and repeated fetches, run
