@@ -1,6 +1,5 @@
 """New values mean what their store says that they mean, and nothing else in the store changes."""
 
-import contextlib
 import itertools
 
 import numcodecs
@@ -363,9 +362,26 @@ def test_an_empty_store_is_judged_by_its_units(store):
     store.write(store.lazy(DATA) - 273.15, **AUTO)
 
 
-def test_a_store_without_units_takes_kelvins_whatever_it_holds(store):
-    store.write(store.lazy(early()) * 0 + 1)
-    xr.testing.assert_equal(late(store.write(late(), **APPEND)), late())
+@pytest.mark.parametrize("is_ours", [False, True])
+def test_kelvins_are_not_appended_to_a_store_of_degrees_without_units(store, is_ours):
+    if is_ours:
+        store.write(store.lazy(early()) - 273.15)
+    else:
+        (early() - 273.15).drop_attrs().to_zarr(store.path)
+    store.refuses("units", late(), **APPEND)
+    store.refuses("units", DATA.isel(time=[1]), **AUTO)
+    store.write((store.lazy(late()) - 273.15).t2m.isel(time=[0]), **APPEND)
+    store.write(store.lazy(late()).t2m[1:].assign_attrs(units=""), **APPEND)
+    xr.testing.assert_equal(store.write(DATA, mode="r+"), DATA)
+
+
+@pytest.mark.parametrize("blank", [np.nan, 0])
+def test_a_template_without_units_is_filled_in_any_one_kind_of_them(store, blank):
+    xr.full_like(early(), blank).drop_attrs().to_zarr(store.path)
+    store.write(DATA.isel(time=slice(2)), **AUTO)
+    store.refuses("units", with_attrs("t2m", units="degC").isel(time=slice(2, 4)), **AUTO)
+    store.write(DATA.isel(time=slice(2, 4)), **AUTO)
+    xr.testing.assert_equal(store.write(late(), **APPEND), DATA)
 
 
 @pytest.mark.parametrize(
@@ -406,18 +422,29 @@ def test_an_append_leaves_out_no_group_that_inherits_its_labels(store, zarr_form
     store.refuses("a/qc/flag", late(), **APPEND)
     store.write(early() + 1, **AUTO)
     flags.to_zarr(store.path, group="a/qc", mode="a", zarr_format=zarr_format)
+    store.refuses("a/qc", late(), **APPEND)
+    late().rename(t2m="flag").to_zarr(store.path, group="a/qc", **APPEND)
     store.write(late(), **APPEND)
+    assert xr.open_datatree(store.path, engine="zarr")["a/qc"].sizes["time"] == 8
 
 
-@pytest.mark.xfail(reason="nothing says that the groups are meant as a tree", raises=ValueError)
 @pytest.mark.parametrize("case", ["new variable", "no labels", "copied labels"])
 def test_an_edit_of_the_root_leaves_a_tree_aligned(store, case):
     data = DATA.drop_vars("time") if case == "no labels" else DATA
     (xr.Dataset() if case == "new variable" else early(data)).to_zarr(store.path)
     early(data).rename(t2m="flag").to_zarr(store.path, group="qc", mode="a")
-    with contextlib.suppress(gs.RequestRefused):
-        store.write(late(data), **({"mode": "a"} if case == "new variable" else APPEND))
+    store.refuses("'/qc'", late(data), **({"mode": "a"} if case == "new variable" else APPEND))
+    store.write(early(data).rename(t2m="other"), mode="a")
     xr.open_datatree(store.path, engine="zarr")
+
+
+def test_groups_that_are_no_tree_or_have_other_dimensions_are_no_obstacle(store):
+    early().to_zarr(store.path)
+    early().isel(time=0).to_zarr(store.path, group="static", mode="a")
+    store.write(DATA.isel(time=[4]), **APPEND)
+    DATA.isel(time=slice(5)).to_zarr(store.path, group="copy", mode="a")
+    DATA.isel(time=[0]).to_zarr(store.path, group="monthly", mode="a")
+    xr.testing.assert_equal(store.write(DATA.isel(time=slice(5, 8)), **APPEND), DATA)
 
 
 @pytest.mark.parametrize("labels", [DATA.time.values, list("abcdefgh")], ids=["dates", "names"])
@@ -436,14 +463,32 @@ def test_an_append_repeats_no_auxiliary_date(store):
     store.refuses("repeat the label", data.isel(time=slice(3, 8)), **APPEND)
 
 
-@pytest.mark.xfail(reason="such dates need not be the steps' own", raises=pytest.fail.Exception)
+def dated(**others):
+    labels = {"label": DATA.time.values, **others}
+    return DATA.drop_vars("time").assign_coords({name: ("time", it) for name, it in labels.items()})
+
+
 @pytest.mark.parametrize(
-    ("stored", "new"), [([4, 5], [0, 1]), ([0], [0])], ids=["earlier", "the only one"]
+    "data",
+    [dated(), dated(end=DATA.time.values + np.timedelta64(1, "D")), dated(step=np.arange(8))],
+    ids=["alone", "two dates", "a count"],
 )
-def test_auxiliary_dates_are_appended_in_order(store, stored, new):
-    data = DATA.drop_vars("time").assign_coords(label=("time", DATA.time.values))
+@pytest.mark.parametrize(
+    ("stored", "new"), [([4, 5], [0, 1]), ([0], [0]), ([0, 1], [1, 2]), ([0, 1], [3, 2])], ids=str
+)
+def test_auxiliary_dates_are_appended_in_order(store, data, stored, new):
     data.isel(time=stored).to_zarr(store.path)
     store.refuses("label", data.isel(time=new), **APPEND)
+    store.write(data.isel(time=[6, 7]), **APPEND)
+    store.write(data.isel(time=new).assign_attrs(featureType="point"), **APPEND)
+
+
+@pytest.mark.parametrize("other", [list("abcdefgh"), np.arange(8), [1] * 4 + [2] * 4], ids=str)
+def test_a_further_coordinate_tells_apart_elements_with_one_date(store, other):
+    data = dated(label=np.tile(early().time.values, 2), other=other)
+    early(data).to_zarr(store.path)
+    store.refuses("repeat the label", early(data), **APPEND)
+    xr.testing.assert_equal(store.write(late(data), **APPEND), data)
 
 
 def test_a_region_fills_the_coordinates_of_a_template(store):
@@ -485,17 +530,60 @@ def test_a_constant_may_belong_to_the_units_of_another_factor(store, formula):
     store.write(formula(new.t2m, new.share).rename("t2m"), **APPEND)
 
 
-@pytest.mark.xfail(reason="it looks like a correction", raises=pytest.fail.Exception)
 @pytest.mark.parametrize(
-    "convert",
+    ("units", "convert"),
     [
-        lambda t, bias: t - 273.15 + bias,
-        lambda t, bias: gs.apply_ufunc(np.subtract, t, 273.15),
+        ("K", lambda t, bias: t - 273.15 + bias),
+        ("K", lambda t, bias: bias + (t - 273.15) * 1.02),
+        ("K", lambda t, bias: gs.apply_ufunc(np.subtract, t, 273.15)),
+        ("K", lambda t, bias: gs.apply_ufunc(lambda x, y: x * 1.8 - 459.67 + y, t, bias)),
+        ("K", lambda t, bias: t.map_blocks(lambda x: x - 273.15)),
+        ("K", lambda t, bias: t.resample(time="D").reduce(lambda x, axis: x.max(axis) - 273.15)),
+        ("Pa", lambda p, bias: gs.apply_ufunc(lambda x: x / 100, p)),
     ],
-    ids=["further operand", "own function"],
 )
-def test_a_hidden_conversion_does_not_join_unconverted_values(store, convert):
-    data = with_attrs("t2m", units="K").assign(bias=(DATA.t2m * 0 + 0.3).assign_attrs(units="K"))
-    early(data)[["t2m"]].to_zarr(store.path)
-    new = store.lazy(late(data))
-    store.refuses("units", convert(new.t2m, new.bias).rename("t2m"), **APPEND)
+def test_a_hidden_conversion_does_not_join_unconverted_values(store, units, convert):
+    data = with_attrs("t2m", units=units)
+    early(data).to_zarr(store.path)
+    new = store.lazy(late(data).assign(bias=(DATA.t2m * 0 + 0.3).assign_attrs(units=units)))
+    converted = convert(new.t2m, new.bias).rename("t2m")
+    store.refuses("units", converted, **APPEND)
+    store.write(converted.assign_attrs(units=units), **APPEND)
+
+
+@pytest.mark.parametrize(
+    "correct",
+    [
+        lambda t: gs.apply_ufunc(lambda x: (x - 273.15) * 1.01 + 273.15, t),
+        lambda t: gs.apply_ufunc(lambda x: np.where(x < 290, x, np.nan), t),
+        lambda t: gs.apply_ufunc(np.add, t, 273.15) - 273.15,
+        lambda t: t + 0.01 * (t - 273.15),
+        lambda t: t + ((t - 273.15) - (t - 273.15).mean("time")),
+    ],
+)
+def test_a_function_or_a_term_that_keeps_the_units_is_a_correction(store, correct):
+    early().to_zarr(store.path)
+    assert store.write(correct(store.lazy(late()).t2m), **APPEND).sizes["time"] == 8
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_the_function_that_made_a_store_may_be_appended(store, zarr_format):
+    def celsius(kelvins):
+        return kelvins - 273.15
+
+    store.write(gs.apply_ufunc(celsius, store.lazy(early()).t2m), zarr_format=zarr_format)
+    stored = store.write(gs.apply_ufunc(celsius, store.lazy(late()).t2m), **APPEND)
+    xr.testing.assert_allclose(stored.t2m, DATA.t2m - 273.15)
+
+
+@pytest.mark.xfail(reason="nothing states either side's units", raises=pytest.fail.Exception)
+def test_computed_kelvins_are_not_appended_to_computed_degrees(store):
+    store.write(store.lazy(early()) - 273.15)
+    store.refuses("units", store.lazy(late()) + 0.5, **APPEND)
+
+
+@pytest.mark.xfail(reason="only a straight line is recognised", raises=pytest.fail.Exception)
+def test_a_function_that_does_more_than_convert_does_not_join_unconverted_values(store):
+    early().to_zarr(store.path)
+    clipped = gs.apply_ufunc(lambda x: np.minimum(x - 273.15, 30), store.lazy(late()).t2m)
+    store.refuses("units", clipped, **APPEND)

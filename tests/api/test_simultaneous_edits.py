@@ -10,6 +10,7 @@ import pytest
 import xarray as xr
 
 import gridshift as gs
+from gridshift.edit import repetition
 from gridshift.edit import write as edit_steps
 from support.data.archives import weather, write
 
@@ -76,6 +77,20 @@ def test_a_correction_that_is_about_to_report_does_not_pass_for_an_interrupted_o
             xr.testing.assert_equal(add_one().t2m, DATA.t2m[:6] + 1 + 1)
         finally:
             may_report.set()
+
+
+@pytest.mark.xfail(reason="a paused call leaves what a killed one does", raises=gs.GridshiftError)
+def test_a_paused_correction_does_not_pass_for_an_interrupted_one(
+    source, tmp_path, cluster, monkeypatch
+):
+    def add_one():
+        corrected = gs.source(store).t2m + (source.t2m * 0 + 1)
+        return corrected.to_zarr(store, region="auto", cluster=cluster.location)
+
+    DATA.to_zarr(store := tmp_path / "out.zarr")
+    monkeypatch.setattr(repetition, "_MAX_REPORTING_S", 1)
+    once_before(monkeypatch, "take_mark", add_one)
+    xr.testing.assert_equal(add_one().t2m, DATA.t2m + 1 + 1)
 
 
 @pytest.mark.parametrize(

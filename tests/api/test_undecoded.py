@@ -71,7 +71,7 @@ def test_packing_outlasts_a_step_that_keeps_the_scale(tmp_path, stored, code):
 
 def test_undecoded_values_are_appended_by_their_meaning(tmp_path, stored):
     original = archive(path := tmp_path / "in.nc")
-    stored(gridshift.source(path).v[:2] * 1.0)
+    stored((gridshift.source(path).v[:2] * 1.0).assign_attrs(units="K"))
     xr.testing.assert_equal(stored(undecoded(path)[2:], append_dim="time").v, original)
 
 

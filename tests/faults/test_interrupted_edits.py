@@ -4,6 +4,8 @@ import contextlib
 import os
 import subprocess
 import sys
+import time
+from functools import partial
 
 import numpy as np
 import psutil
@@ -71,7 +73,7 @@ class Bucket:
     def kill_among_markers(self, data):
         """Kills a region write that has masked its first chunk, and not its fourth."""
         first, held = self.folder / "t2m/c/0/0/0", completion_of("out.zarr/t2m/c/3/")
-        self.kill_at(held, REGION, data, once=lambda: first.read_bytes().startswith(b"Gridshift"))
+        self.kill_at(held, REGION, data, once=partial(is_marker, first))
 
     def holds(self, expected):
         xr.testing.assert_equal(xr.open_zarr(self.folder), expected)
@@ -82,6 +84,10 @@ def bucket(s3, tmp_path, monkeypatch):
     for variable, value in s3.env.items():
         monkeypatch.setenv(variable, value)
     return Bucket(s3, tmp_path)
+
+
+def is_marker(file):
+    return file.read_bytes().startswith(b"Gridshift")
 
 
 def days(start, stop, data=DATA):
@@ -189,13 +195,18 @@ def test_a_job_waits_for_an_append_to_its_source(bucket, s3):
     xr.testing.assert_equal(gs.open(dest).t2m, DATA.t2m.max("time"))
 
 
-def test_a_job_says_what_finishes_a_killed_append_to_its_source(bucket):
+@pytest.mark.parametrize("command", ["plan", "run"])
+def test_the_command_line_finishes_a_killed_append_to_its_source(bucket, command):
     bucket.by_xarray(days(0, 4), encoding=CHUNKS)
     bucket.kill_at(FIRST_MOVE, APPEND, days(4, 12))
-    plan = ("plan", bucket.url, "--reduce=max")
-    assert "gridshift.source" in gridshift(*plan, status=2)["error"]
-    assert gs.source(bucket.url).sizes["time"] == 12
-    gridshift(*plan)
+    dest = [bucket.source.with_name("max.zarr")] * (command == "run")
+    request = (command, bucket.url, *dest, "--reduce=max")
+    refusal = gridshift(*request, status=2, env={"GRIDSHIFT_PYTHON": "false"})
+    assert "gridshift.source" in refusal["error"]
+    gridshift(*request)
+    bucket.holds(DATA)
+    for path in dest:
+        xr.testing.assert_equal(gs.open(path).t2m, DATA.t2m.max("time"))
 
 
 def test_open_says_what_finishes_a_killed_append(bucket):
@@ -307,17 +318,17 @@ def test_a_correction_that_was_given_up_is_not_repeated_unasked(bucket):
     bucket.kill_at(LAST_MOVE, IN_PLACE)
     expected = days(0, 4) + 1
     expected.t2m[0, 0, 0] = bucket.by_zarr()["t2m"][0, 0, 0] = 1
-    with pytest.raises(gs.GridshiftError, match="was given up"):
+    with pytest.raises(gs.GridshiftError, match="was given up"), pytest.warns(match="given up"):
         bucket.run(IN_PLACE)
     bucket.holds(expected)
 
 
-@pytest.mark.xfail(
-    reason="another program's documents count by their bytes", raises=gs.GridshiftError
+@pytest.mark.parametrize(
+    "step", [FIRST_MOVE, completion_of("out.zarr/t2m/c/1"), LAST_MOVE], ids=["old", "masked", "new"]
 )
-def test_a_killed_correction_is_finished_after_an_attribute_was_set(bucket):
+def test_a_killed_correction_is_finished_after_an_attribute_was_set(bucket, step):
     bucket.by_xarray(days(0, 4), encoding=CHUNKS)
-    bucket.kill_at(completion_of("out.zarr/t2m/(c/)?1"), IN_PLACE)
+    bucket.kill_at(step, IN_PLACE)
     store = gs.stores.zarr_store(bucket.url, read_only=False)
     zarr.open_group(store, use_consolidated=False).attrs["title"] = "Checked"
     zarr.consolidate_metadata(store)
@@ -364,13 +375,28 @@ def test_a_variable_that_was_added_before_a_killed_region_leaves_the_result_ours
     assert (bucket.folder / "__gridshift/claim.json").exists()
 
 
-@pytest.mark.xfail(reason="only consolidated metadata tells of a new array", raises=ValueError)
-def test_a_killed_append_is_not_finished_past_an_unconsolidated_variable(bucket):
-    bucket.run("gs.source(source).to_zarr(store, zarr_format=2)", days(0, 4))
-    bucket.kill_at(completion_of("out.zarr/t2m/1"), APPEND, days(4, 12))
+@pytest.mark.parametrize("is_ours", [False, True])
+def test_a_killed_append_is_not_finished_past_an_unconsolidated_variable(bucket, is_ours):
+    if is_ours:
+        bucket.run("gs.source(source).to_zarr(store, zarr_format=2)", days(0, 4))
+    else:
+        bucket.by_xarray(days(0, 4), encoding=CHUNKS, zarr_format=2, consolidated=False)
+    bucket.kill_at(completion_of("out.zarr/t2m/[12]"), APPEND, days(4, 12))
     bucket.by_xarray(days(0, 4).rename(t2m="other"), mode="a", consolidated=False)
     bucket.run(REGION, days(0, 4))
-    xr.open_zarr(bucket.folder, consolidated=False)
+    both = DATA.assign(other=DATA.t2m)
+    xr.testing.assert_equal(xr.open_zarr(bucket.folder, consolidated=False), days(0, 4, both))
+    bucket.run(APPEND, days(4, 12, both))
+    xr.testing.assert_equal(xr.open_zarr(bucket.folder, consolidated=is_ours), both)
+
+
+def test_a_killed_append_is_finished_beside_an_unconsolidated_map(bucket):
+    bucket.by_xarray(days(0, 4), encoding=CHUNKS, zarr_format=2, consolidated=False)
+    bucket.kill_at(completion_of("out.zarr/t2m/2"), APPEND, days(4, 12))
+    first = DATA.isel(time=0, drop=True).rename(t2m="first")
+    bucket.by_xarray(first, mode="a", consolidated=False)
+    gs.source(bucket.url)
+    xr.testing.assert_equal(xr.open_zarr(bucket.folder, consolidated=False), DATA.merge(first))
 
 
 @pytest.mark.xfail(reason="an update cannot be given up", raises=AssertionError)
@@ -440,7 +466,8 @@ def test_a_region_that_is_given_up_leaves_no_chunk_unreadable(bucket):
     bucket.by_xarray(DATA, encoding=CHUNKS)
     bucket.kill_at(completion_of("out.zarr/t2m/c/5/"), REGION, DATA + 1)
     bucket.by_xarray(days(0, 2) + 2, region="auto")
-    bucket.run(REGION, days(10, 12))
+    with pytest.warns(match="was given up"):
+        bucket.run(REGION, days(10, 12))
     change = (xr.load_dataset(bucket.folder, engine="zarr") - DATA).t2m.mean(["lat", "lon"]).round()
     assert set(change[:2].values) == {2}
     assert set(change[2:].values) <= {0, 1}
@@ -466,13 +493,36 @@ def test_a_killed_region_is_whole_if_others_have_left_its_chunks_alone(bucket, i
     assert change == "append" or xr.open_zarr(bucket.folder).title == "Checked"
 
 
-@pytest.mark.xfail(reason="it gives way in all chunks that are not masked", raises=AssertionError)
 def test_a_killed_region_is_whole_beside_a_chunk_of_another_program(bucket):
     bucket.by_xarray(days(0, 8), encoding=CHUNKS)
     bucket.kill_among_markers(days(0, 8) + 1)
     bucket.by_xarray(days(4, 6) + 2, region="auto")
-    gs.source(bucket.url)
+    with pytest.warns(match="t2m.* at time=0:8.* was given up"):
+        gs.source(bucket.url)
     bucket.holds(xr.concat([days(0, 4) + 1, days(4, 6) + 2, days(6, 8) + 1], "time"))
+
+
+def test_a_killed_region_undoes_no_old_values_that_another_program_has_written_again(bucket):
+    bucket.by_xarray(days(0, 8), encoding=CHUNKS)
+    bucket.kill_among_markers(days(0, 8) + 1)
+    (commit,) = bucket.folder.glob("__gridshift/*/revisions/0.next")
+    wait_until(lambda: time.time() > commit.stat().st_mtime + 2, "a later second of the store")
+    bucket.by_xarray(later := xr.concat([days(4, 6) + 2, days(6, 8)], "time"), region="auto")
+    with pytest.warns(match="was given up"):
+        gs.source(bucket.url)
+    bucket.holds(xr.concat([days(0, 4) + 1, later], "time"))
+
+
+def test_a_region_that_is_given_up_leaves_no_coordinate_of_a_result_unreadable(bucket):
+    first, revised = (days(0, 4).assign_coords(expver=("time", [own] * 4)) for own in (5, 1))
+    bucket.run("gs.source(source).chunk(time=2).to_zarr(store)", first)
+    (labels,) = bucket.folder.glob("expver/c*")
+    held, is_masked = completion_of("out.zarr/t2m/c/1/"), partial(is_marker, labels)
+    bucket.kill_at(held, REGION, revised + 1, once=is_masked)
+    bucket.by_zarr().create_array("other", data=np.ones(2), dimension_names=["x"])
+    zarr.consolidate_metadata(gs.stores.zarr_store(bucket.url, read_only=False))
+    gs.source(bucket.url)
+    bucket.holds((revised + 1).assign(other=("x", [1, 1])))
 
 
 def test_a_reader_who_may_not_write_is_refused_a_half_rewritten_store(bucket, s3, capfd):

@@ -221,7 +221,11 @@ fn execute(command: Command, output: Output) -> anyhow::Result<ExitState> {
         }
         return Ok(ExitState::Done);
     }
+    let has_source = matches!(command, Command::Run(_) | Command::Plan(_) | Command::Describe(_));
     let outcome = runtime.block_on(run(command, output));
+    if has_source && let Err(refusal) = &outcome {
+        runtime.block_on(edit::retry_after_interrupted_edit(refusal, output));
+    }
     // A read that hangs on a dead store must not keep the process alive.
     runtime.shutdown_timeout(Duration::from_millis(500));
     outcome

@@ -145,7 +145,8 @@ def _new_data(
     scanned = (node.fields["variables"] for node in nodes if node.op == "scan")
     changes_input = reads_target and not requested.isdisjoint(itertools.chain(*scanned))
     reads_others = inside != sources
-    arithmetic = {name: Arithmetic.behind(own.node) for name, own in lazy._written.items()}
+    history = target.history()
+    arithmetic = {name: Arithmetic.behind(own.node, history) for name, own in lazy._written.items()}
     return NewData(
         lazy._source + plan,
         requested,

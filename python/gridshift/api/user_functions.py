@@ -20,6 +20,7 @@ from gridshift.api.variable import Aggregate, Variable, in_one_source
 from gridshift.errors import RequestRefused
 from gridshift.udf import adapters, cells
 from gridshift.udf.function import Function, function, stored_type
+from gridshift.udf.straight_line import TriedCode
 from gridshift.udf.trial import Sample, Trial
 
 _MAX_SAMPLE_GROUP = 100
@@ -109,7 +110,8 @@ def code(
                 values = np.asarray(index)
                 labels[dim] = values.astype(str) if values.dtype.hasobject else values
     variables = [variable for variable, _ in arguments]
-    return udf.code(adapter, labels, sample, tried, lambda: read_block(variables, sample))
+    planned = udf.code(adapter, labels, sample, tried, lambda: read_block(variables, sample))
+    return TriedCode(planned, sample) if tried else planned
 
 
 def call(

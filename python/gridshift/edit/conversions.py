@@ -7,6 +7,7 @@ the request shows the conversion. The values are never asked: any number can be 
 from __future__ import annotations
 
 import itertools
+import json
 import math
 import re
 from collections.abc import Collection, Sequence
@@ -14,6 +15,7 @@ from dataclasses import dataclass, replace
 
 from gridshift.api.logical_plan import Node
 from gridshift.errors import RequestRefused
+from gridshift.udf.straight_line import TriedCode
 
 _DEGREES = r"(deg(ree)?s?|°|º)?[ _.]*"
 _OFFSETS_OF_UNITS: dict[str, list[tuple[float, float | None]]] = {
@@ -41,6 +43,8 @@ _CONSTANT_TOLERANCE = 1e-3
 """People also write 273 or 273.16, and 9.81."""
 _MAX_STEPS = 10_000
 _MAX_FACTORS = 8
+_MAX_CORRECTING_SHARE = 0.5
+"""A converted term that is scaled by less than this only corrects another."""
 _KEEP_UNITS = frozenset(
     {"positive", "mask", "where", "maximum", "minimum", "fmax", "fmin", "rint", "floor", "ceil"}
     | {"float32", "float64", "mean", "min", "max", "median", "quantile", "first", "last"}
@@ -55,18 +59,35 @@ class Arithmetic:
     factors: tuple[float, ...]
     offsets: tuple[float, ...]
     original_units: str = ""
+    is_weighted: bool = False
+    """Whether it is multiplied by an array, or has one subtracted, and so may be any small part."""
+    has_whole_offset: bool = False
+    """Whether an offset reaches the result without being weighted or scaled down."""
+    has_function: bool = False
+    """Whether some constants are a user's function's, which passes on `units` whatever it does."""
+    has_stated_units: bool = False
 
     @classmethod
-    def behind(cls, result: Node) -> set[Arithmetic]:
-        """The arithmetic of the last steps to `result`, for each of their inputs."""
+    def behind(cls, result: Node, history: str) -> set[Arithmetic]:
+        """The arithmetic of the last steps to `result`, for each of their inputs.
+
+        A function that the store's `history` names has made its values too, and is not looked into.
+        """
         found, seen, pending = set[Arithmetic](), set[object](), [(result, cls((), ()))]
         while pending and len(seen) < _MAX_STEPS:
             node, later = pending.pop()
             if (step := (id(node), later)) in seen:
                 continue
             seen.add(step)
+            if units := _stated_units(node):
+                if later.has_function:
+                    found.add(replace(later, original_units=units))
+                    continue
+                later = replace(later, has_stated_units=True)
             operands = _operands_with_units(node)
-            if not operands or _multiplies_quantities(node):
+            if not later.has_stated_units and (line := _straight_line(node, history)):
+                pending.append((node.inputs[0], later._after_function(node, *line)))
+            elif not operands or _multiplies_quantities(node):
                 found.add(replace(later, original_units=_stored_units(node)))
             else:
                 pending += [(operand, later._after(node)) for operand in operands]
@@ -76,11 +97,27 @@ class Arithmetic:
         function, constant = node.function(), _constant_operand(node)
         if constant and function in ("add", "subtract"):
             offset = constant if function == "add" else -constant
-            return replace(self, offsets=(offset, *self.offsets))
+            return self._after_offset(offset)
         if constant and function in ("multiply", "divide"):
             factor = constant if function == "multiply" else 1 / constant
             return replace(self, factors=(factor, *self.factors))
-        return self
+        is_weighting = function in ("multiply", "divide", "subtract") and len(node.inputs) > 1
+        return replace(self, is_weighted=self.is_weighted or is_weighting)
+
+    def _after_offset(self, offset: float) -> Arithmetic:
+        is_whole = not self.is_weighted and abs(math.prod(self.factors)) >= _MAX_CORRECTING_SHARE
+        is_whole &= any(
+            _is_close(offset, usual) for own in _OFFSETS_OF_UNITS.values() for usual, _ in own
+        )
+        offsets = (offset, *self.offsets)
+        return replace(self, offsets=offsets, has_whole_offset=self.has_whole_offset or is_whole)
+
+    def _after_function(self, node: Node, factor: float, offset: float) -> Arithmetic:
+        after = replace(self, has_function=True)._after_offset(offset)
+        if abs(factor) >= _MAX_CORRECTING_SHARE and not _is_close(factor, 1):
+            after = after._after_offset(offset / factor)  # It may have been added first.
+        # A sum multiplies by the number of its elements.
+        return after if node.fields["over"] else replace(after, factors=(factor, *after.factors))
 
     def converts(self, units: str) -> bool:
         """Whether this holds a usual conversion from `units` to others, and does not undo it."""
@@ -118,16 +155,31 @@ def _stored_units(node: Node) -> str:
     return str(described.get("units") or "")
 
 
+def _stated_units(node: Node) -> str:
+    change = node.fields.get("change")
+    attributes = (change if isinstance(change, dict) else node.fields).get("attributes")
+    return str((attributes or {}).get("units") or "")
+
+
+def _has_units(node: Node) -> bool:
+    while operands := _operands_with_units(node):
+        node = operands[0]
+    return bool(_stored_units(node))
+
+
+def _straight_line(node: Node, history: str) -> tuple[float, float] | None:
+    """The factor and the offset that a user's function applies to its first argument."""
+    code = node.fields["code"] if node.op == "function" else None
+    if not isinstance(code, TriedCode) or len(node.fields["outputs"]) > 1:
+        return None
+    is_known = f'"code":{{"name":{json.dumps(code["name"], ensure_ascii=False)}' in history
+    return code.straight_line if not is_known and _has_units(node.inputs[0]) else None
+
+
 def _multiplies_quantities(node: Node) -> bool:
     """Whether `node` is a product or a quotient of arrays that both have units, and so new ones."""
-
-    def has_units(operand: Node) -> bool:
-        while operands := _operands_with_units(operand):
-            operand = operands[0]
-        return bool(_stored_units(operand))
-
     is_product = node.op == "map" and node.function() in ("multiply", "divide")
-    return is_product and sum(map(has_units, node.value_inputs())) > 1
+    return is_product and sum(map(_has_units, node.value_inputs())) > 1
 
 
 def _are_spelled(pattern: str, *units: object) -> bool:
@@ -162,13 +214,17 @@ def _constant_operand(node: Node) -> float | None:
 def check_units(name: str, terms: Collection[Arithmetic], ours: object, theirs: object) -> None:
     """Refuses the variable `name` if its `terms` convert `theirs`, the store's units, and the
     request does not say in `ours` what that gives."""
-    if ours or not theirs:
+    if not theirs:
         return
-    converting = {term for term in terms if term.converts(str(theirs))}
-    # Beside a term in the store's units, a converted one is part of a correction.
-    if converting and all(term in converting or term.original_units != theirs for term in terms):
+    judged = (term for term in terms if term.has_function or not ours)
+    converting = {term for term in judged if term.converts(str(theirs))}
+    # Beside a term in the store's units, a small converted one is part of a correction.
+    is_whole = any(term.has_whole_offset for term in converting)
+    is_alone = all(term in converting or term.original_units != theirs for term in terms)
+    if converting and (is_whole or is_alone):
+        cause = "is made by a function whose" if ours else "has no units, and its"
         raise RequestRefused(
-            f"{name} has no units, and its arithmetic is that of a conversion from {theirs!r}, "
+            f"{name} {cause} arithmetic is that of a conversion from {theirs!r}, "
             "which are its units in the store\n"
             "  Leave the conversion out. If the values do belong there, say so with "
             f"assign_attrs(units={theirs!r})."

@@ -4,8 +4,11 @@ from __future__ import annotations
 
 import contextlib
 import os
+import warnings
 from collections.abc import Collection, Hashable, Iterator
+from typing import Any
 
+import xarray as xr
 from zarr.abc.store import Store
 
 from gridshift.edit.opened import Opened
@@ -40,7 +43,47 @@ def _consolidated_keys(store: Store) -> Collection[str] | None:
     return None
 
 
-def check_no_group_inherits(dim: Hashable, old: Opened) -> None:
+def check_groups_stay_aligned(append_dim: str | None, added: xr.Dataset, old: Opened) -> None:
+    """Refuses an append, or `added` arrays, after which a DataTree would no longer open."""
+    if append_dim is not None:
+        _check_no_group_inherits(append_dim, old)
+    dims = (set(added.dims) - set(old.stored.dims)) | set(added.indexes)
+    if append_dim is None and not dims:
+        return
+    for path, group in _groups_of_tree(old).items():
+        if append_dim in group.dims:
+            raise RequestRefused(
+                f"the group {path!r} has the same {append_dim} as the root, and open_datatree "
+                "would refuse the store if they differed\n  Append to that group first, or to the "
+                "whole tree with xarray."
+            )
+        try:
+            xr.align(added, group, join="exact", copy=False)
+        except ValueError:
+            shared = " or ".join(sorted(map(str, dims.intersection(group.dims))))
+            raise RequestRefused(
+                f"the group {path!r} has another {shared}, and open_datatree would refuse the "
+                "store if the root had this one\n  Rename that dimension, or write to a new group."
+            ) from None
+
+
+def _groups_of_tree(old: Opened) -> dict[str, xr.Dataset]:
+    """The groups below the root, if xarray opens the store as a DataTree (journal 3441)."""
+    others = _members(old.store, "") - set(map(str, old.stored.variables))
+    keys = (f"{name}/{key}" for name in others for key in ("zarr.json", ".zgroup"))
+    if not any(read_document(old.store, key) for key in keys):
+        return {}
+    store: Any = old.store
+    try:
+        with warnings.catch_warnings(action="ignore"):  # Of folders that are no Zarr nodes.
+            groups = xr.open_groups(store, engine="zarr", consolidated=False, chunks=None)
+        xr.DataTree.from_dict(groups)
+    except (ValueError, KeyError, TypeError):
+        return {}
+    return {path: group for path, group in sorted(groups.items()) if path != "/"}
+
+
+def _check_no_group_inherits(dim: Hashable, old: Opened) -> None:
     """Refuses to append to labels that the arrays of a group below the root share."""
     if dim not in old.stored.variables:
         return

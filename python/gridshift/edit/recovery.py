@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 import contextlib
+import re
+from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -10,13 +12,24 @@ from zarr.abc.store import Store
 
 from gridshift.edit.patch import DOCUMENTS, Patch, names_in, read_document
 
+ONLY_VALUES = "It changes only values."
+"""The second line of the description of an edit that is whole without its documents."""
+
+
+def describe_append(dim: str, size: int) -> str:
+    """The second line of the description of an append."""
+    return f"It extends {dim} to {size} elements."
+
 
 @dataclass(frozen=True)
 class Unfinished:
     """An edit that has committed, and whose files are not all in place (journal 2331)."""
 
-    line: str
-    """Its line of `history`."""
+    description: str
+    version: str
+    """The version of the store that it would make."""
+    documents: Collection[str]
+    """The keys of the documents that it would leave."""
 
     @classmethod
     def find(cls, store: Store) -> Unfinished | None:
@@ -25,15 +38,55 @@ class Unfinished:
 
         # The records are absent, or are being removed. The engine reports any that are damaged.
         with contextlib.suppress(KeyError, ValueError, OSError):
-            folder = f"{record('claim.json')['id']:016x}/revisions"
+            claim = f"{record('claim.json')['id']:016x}"
+            folder = f"{claim}/revisions"
             names = names_in(store, f"__gridshift/{folder}")
             published = [int(name.split(".")[0]) for name in names if name.endswith(".published")]
             current = max(published, default=0)
             if (number := record(f"{folder}/{current}.next")) != current and "edit" in (
                 names_in(store, f"__gridshift/{folder}/{number}")
             ):
-                return cls(record(f"{folder}/{number}/update.json")["description"])
+                update = record(f"{folder}/{number}/update.json")
+                documents = {file["key"] for file in update["metadata"]}
+                return cls(update["description"], f"{claim}.{number}", documents)
         return None
+
+    @property
+    def line(self) -> str:
+        """Its line of `history`."""
+        return self.description.partition("\n")[0]
+
+    @property
+    def changes_only_values(self) -> bool:
+        return self.description.endswith(f"\n{ONLY_VALUES}")
+
+    @property
+    def append(self) -> tuple[str, int] | None:
+        """For an append, its dimension and the length that it gives that."""
+        found = re.search(r"\nIt extends (.*) to (\d+) elements\.$", self.description)
+        return (found[1], int(found[2])) if found else None
+
+    def leaves_an_array_short(self, store: Store) -> bool:
+        """Whether it appends, and an array has been added since that it would not extend."""
+        if self.append is None:
+            return False
+        dim, new_size = self.append
+        arrays = _arrays(store, 3 if read_document(store, "zarr.json") else 2, self.documents)
+        sizes = (own for _, dims, shape in arrays for own in zip(dims, shape, strict=False))
+        return any(own == dim and size < new_size for own, size in sizes)
+
+
+def _arrays(
+    store: Store, zarr_format: int, left_out: Collection[str] = ()
+) -> Iterator[tuple[str, Sequence[str], Sequence[int]]]:
+    """The key of the document, the dimensions and the shape of each array of the root."""
+    for name in set(names_in(store, "")) - {*DOCUMENTS, ".zgroup", "__gridshift"}:
+        key = f"{name}/zarr.json" if zarr_format == 3 else f"{name}/.zarray"
+        if key not in left_out and "shape" in (array := read_document(store, key) or {}):
+            dims = array.get("dimension_names") or ()
+            if zarr_format == 2:
+                dims = (read_document(store, f"{name}/.zattrs") or {}).get("_ARRAY_DIMENSIONS", ())
+            yield key, dims, array["shape"]
 
 
 def complete_documents(patch: Patch, zarr_format: int) -> None:
@@ -43,20 +96,17 @@ def complete_documents(patch: Patch, zarr_format: int) -> None:
     metadata gets the arrays' documents.
     """
     arrays, sizes = {}, dict[str, int]()
-    for name in set(names_in(patch, "")) - {*DOCUMENTS, ".zgroup", "__gridshift"}:
-        key = f"{name}/zarr.json" if zarr_format == 3 else f"{name}/.zarray"
-        if "shape" in (array := patch.read_document(key) or {}):
-            dims = array.get("dimension_names") or ()
-            if zarr_format == 2:
-                dims = (patch.read_document(f"{name}/.zattrs") or {}).get("_ARRAY_DIMENSIONS", ())
-            arrays[key] = dims
-            for dim, size in zip(dims, array["shape"], strict=False):
-                sizes[dim] = max(size, sizes.get(dim, 0))
+    for key, dims, shape in _arrays(patch, zarr_format):
+        arrays[key] = dims
+        for dim, size in zip(dims, shape, strict=False):
+            sizes[dim] = max(size, sizes.get(dim, 0))
     for key, dims in arrays.items():
         with patch.document(key) as array:
             if dims and None not in dims:
                 array["shape"] = [sizes[dim] for dim in dims]
     patch.consolidate(arrays)
+    if zarr_format == 2:
+        consolidate_format_2(patch)
 
 
 def consolidate_format_2(patch: Patch) -> None:

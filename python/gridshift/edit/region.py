@@ -102,19 +102,42 @@ def check_follows(dim: Hashable, new: xr.Dataset, old: xr.Dataset) -> None:
 
 
 def _check_dates_are_new(dim: Hashable, new: xr.Dataset, old: xr.Dataset) -> None:
-    """Refuses steps that are dated by an auxiliary coordinate, as WRF's are, if one is stored."""
+    """Refuses steps that are dated by an auxiliary coordinate, as WRF's are, if they repeat the
+    store's or break their order. A further coordinate may tell them apart (journal 3443)."""
     along = [name for name, own in old.coords.items() if own.dims == (dim,)]
-    # With a second coordinate, they may be reports that share a time.
-    for name in along if len(along) == 1 and old.sizes[dim] > 1 else ():
-        if name in new.coords and new[name].dims == (dim,):
-            dates = comparable(new.variables[name], old.variables[name])
-            added, stored = (own.to_index() for own in dates)
-            is_time = hasattr(stored, "year") and stored.is_unique and _is_sorted(stored)
-            if is_time and added.is_unique and len(repeats := added[added.isin(stored)]):
-                raise RequestRefused(
-                    f"appending would repeat the label {name}={repeats[0]}\n"
-                    "  Select what comes after the store's last, or rewrite steps with region."
-                )
+    is_table = "point" in (str(own.attrs.get("featureType")).lower() for own in (new, old))
+    if is_table or any(name not in new.coords or new[name].dims != (dim,) for name in along):
+        return
+    pairs = (comparable(new.variables[name], old.variables[name]) for name in along)
+    labels = [[own.to_index() for own in pair] for pair in pairs]
+    are_dates = [hasattr(stored, "year") and _is_sorted(stored) for _, stored in labels]
+    if not (any(are_dates) and old.sizes[dim]):
+        return
+    name, (dates, stored_dates) = along[are_dates.index(True)], labels[are_dates.index(True)]
+    added, stored = (list(zip(*side, strict=True)) for side in zip(*labels, strict=True))
+    if len(set(added)) < len(added) or len(known := set(stored)) < len(stored):
+        return
+    advice = (
+        "\n  Select what comes after the store's last, or rewrite steps with region. If these are "
+        'no steps of time, say so with assign_attrs(featureType="point") on the Dataset.'
+    )
+    for date in (date for date, step in zip(dates, added, strict=True) if step in known):
+        raise RequestRefused(f"appending would repeat the label {name}={date}{advice}")
+    if all(_breaks_order(*pair) for pair in labels):
+        raise RequestRefused(
+            f"appending would leave {name} out of order: the store ends at {stored_dates[-1]}, and "
+            f"the new labels run from {dates[0]} to {dates[-1]}{advice}"
+        )
+
+
+def _breaks_order(added: Any, stored: Any) -> bool:
+    """Whether `stored` is strictly sorted, and would not be with `added`. Text has no order."""
+    if isinstance(stored[0], str | bytes) or not (stored.is_unique and _is_sorted(stored)):
+        return False
+    joined = stored.append(added).dropna()
+    if len(stored) == 1 and hasattr(stored, "year"):  # Time runs forward.
+        return not (joined.is_unique and joined.is_monotonic_increasing)
+    return not (joined.is_unique and _is_sorted(joined))
 
 
 def _labels(dim: Hashable, new: xr.Dataset, old: xr.Dataset) -> list[Any]:

@@ -9,7 +9,7 @@ import os
 import re
 import tempfile
 import warnings
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any, cast
@@ -38,6 +38,8 @@ class Target:
     version: str | None
     finished: str | None
     """The identity of an interrupted edit, which was finished as the store was opened."""
+    given_up: Mapping[str, str] | None
+    """If such an edit was given up, its `description`, and which `values` its chunks have."""
     store: Store | None = None
     """None if there is no Zarr group."""
     zarr_format: int = 3
@@ -48,10 +50,14 @@ class Target:
     def open(cls, location: str) -> Target:
         """Waits for an edit that is being applied, and ends one that was interrupted."""
         exists = "://" in location or os.path.isdir(location)
-        unfinished = None
+        unfinished, options = None, list[str]()
         with contextlib.suppress(Exception):  # The engine says better why a store cannot be read.
             unfinished = Unfinished.find(store_of(location)) if exists else None
-        target = cls._open(location)
+            if unfinished and unfinished.leaves_an_array_short(store_of(location)):
+                options = ["--give-up", unfinished.version]
+        target = cls._open(location, *options)
+        if target.given_up:
+            unfinished = Unfinished(target.given_up["description"], "", ())
         if unfinished is None or target.store is None:
             return target
         if target.finished:
@@ -60,7 +66,18 @@ class Target:
             return target.changed(partial(target._doubt, unfinished), "gridshift: recover an edit")
         if target.version:
             return target
-        return target.changed(partial(target._give_up, unfinished), "gridshift: recover an edit")
+        values = target.given_up["values"] if target.given_up else None
+        give_up = partial(target._give_up, unfinished, values)
+        target = target.changed(give_up, "gridshift: recover an edit")
+        where = re.search(r"\(edit \w+ of (.*)\) in (\[.*?\])", unfinished.line)
+        if values == "mixed" and where and not unfinished.append:
+            warnings.warn(
+                f"an interrupted write of {where[2]} at {where[1]} was given up, since another "
+                f"program has written to {location}. Only some of its values may be there: check "
+                "them, or write them again.",
+                stacklevel=2,
+            )
+        return target
 
     def _doubt(self, finished: Unfinished, patch: Patch) -> None:
         """Notes that a call which was interrupted as it reported its edit may not have returned."""
@@ -70,8 +87,8 @@ class Target:
                     doubtful = f"{marks[2]} [doubtful {marks[1]}]"
                     attrs["history"] = attrs["history"].replace(marks[2], doubtful)
 
-    def _give_up(self, unfinished: Unfinished, patch: Patch) -> None:
-        """Notes that an edit was given up, and makes the store's documents agree."""
+    def _give_up(self, unfinished: Unfinished, values: str | None, patch: Patch) -> None:
+        """Notes that an edit was given up with these `values`, and makes the documents agree."""
         call = re.search(r"\(edit \w+ of [^\n]*$", unfinished.line)
         with patch.root_attributes(self.zarr_format) as attrs:
             if not call or call[0].split()[1] in str(attrs):
@@ -79,6 +96,10 @@ class Target:
             line = (
                 call[0].replace("(edit", "gridshift (gave up").replace("[unreported", "[abandoned")
             )
+            if unfinished.changes_only_values and values == "new":
+                line = unfinished.line
+            elif unfinished.changes_only_values and values == "old":
+                line = line.partition(" [abandoned")[0]
             attrs["history"] = f"{attrs.get('history', '')}\n{line}".lstrip()
         complete_documents(patch, self.zarr_format)
 
@@ -98,8 +119,8 @@ class Target:
         raise GridshiftError(f"{self.location} keeps being changed\n  Make the same call again.")
 
     @classmethod
-    def _open(cls, location: str) -> Target:
-        base = engine.call("edit", location)
+    def _open(cls, location: str, *options: str) -> Target:
+        base = engine.call("edit", location, *options)
         if "://" in location or os.path.isdir(location):
             store = store_of(pinned(location, base["version"]))
             for zarr_format, (key, *_) in _ROOT_KEYS.items():
@@ -114,6 +135,14 @@ class Target:
                 f"{self.location} holds no Zarr group\n  Write a whole result there first."
             )
         return self.store
+
+    def history(self) -> str:
+        root = (
+            read_document(self.group(), "zarr.json" if self.zarr_format == 3 else ".zattrs") or {}
+        )
+        return str(
+            (root.get("attributes", {}) if self.zarr_format == 3 else root).get("history", "")
+        )
 
     def is_same_state(self, other: Target) -> bool:
         return (self.version, self.root) == (other.version, other.root)
@@ -141,10 +170,15 @@ def finish_edit_behind(refusal: GridshiftError) -> bool:
 
     The repetition of a killed call that reads its own store could not be planned otherwise.
     """
-    for location in refusal.failure.objects if refusal.failure else ():
-        with contextlib.suppress(Exception):  # The refusal then stands.
-            if Unfinished.find(store_of(location)):
-                return Target.open(location).store is not None
+    return any(map(finish_edit, refusal.failure.objects if refusal.failure else ()))
+
+
+def finish_edit(location: str) -> bool:
+    """Whether `location` has had an unfinished edit, which has been finished or given up now."""
+    with contextlib.suppress(Exception):  # The refusal then stands.
+        if unfinished := Unfinished.find(store_of(location)):
+            has_store = Target.open(location).store is not None
+            return has_store and Unfinished.find(store_of(location)) != unfinished
     return False
 
 

@@ -24,15 +24,17 @@ from zarr.core.sync import collect_aiterator, sync
 from gridshift import engine, stores
 from gridshift.edit import history
 from gridshift.edit.conversions import Arithmetic, check_units
-from gridshift.edit.groups import check_is_not_consolidated_above, check_no_group_inherits
+from gridshift.edit.groups import check_groups_stay_aligned, check_is_not_consolidated_above
 from gridshift.edit.links import all_linked
 from gridshift.edit.opened import Opened
 from gridshift.edit.patch import Patch
 from gridshift.edit.placement import Placement, place
+from gridshift.edit.recovery import ONLY_VALUES, describe_append
 from gridshift.edit.region import Edit
 from gridshift.edit.repetition import find_mark, is_left, mark, take_mark
 from gridshift.edit.splice import check_fits, splice
 from gridshift.edit.target import MAX_ATTEMPTS, Target, root_of
+from gridshift.edit.unstated_units import check_units_are_known, note_units
 from gridshift.errors import DestinationInUse, GridshiftError, JobCancelled, RequestRefused
 from gridshift.result.store import claim_at, store_of
 
@@ -281,8 +283,15 @@ def _patch(edit: Edit, computed: _Computed, target: Target, folder: str, call_id
         history.check_undoes_no_edit(placement, str(old.stored.attrs.get("history")), known)
     splice(patch, placement, new, old)
     description = _history_line(placement, new, call_id)
+    description += note_units(computed.data.variables, placement, new, old)
     description += f" {mark(computed.identity, call_id)}" * computed.needs_mark
-    _add_attributes(patch, edit, placement, new, description, target.zarr_format)
+    sets_attributes = _add_attributes(patch, edit, placement, new, description, target.zarr_format)
+    if edit.append_dim is not None:
+        description += (
+            f"\n{describe_append(edit.append_dim, placement.region[edit.append_dim].stop)}"
+        )
+    elif not (placement.added or sets_attributes):
+        description += f"\n{ONLY_VALUES}"
     patch.consolidate()
     fields = {"base": target.version, "request": int(computed.identity, 16)}
     if len(description) > _MAX_DESCRIPTION_CHARS:  # The engine would cut off the call's id.
@@ -308,14 +317,14 @@ def _place(
         ours, theirs = (side.stored[name].attrs.get("units") for side in (new, old))
         check_units(name, data.arithmetic[name], ours, theirs)
     check_fits(placement, new, old, edit.append_dim)
-    if edit.append_dim is not None:
-        check_no_group_inherits(edit.append_dim, old)
+    check_units_are_known(data.variables, placement, new, old)
     # `gridshift.open` shows the groups of a result only while its root has no variable.
     if target.version and not old.stored.variables and claim_at(target.location):
         raise RequestRefused(
             "the result has its variables in groups, and cannot be changed in part\n"
             '  Bring it up to date with mode="update".'
         )
+    check_groups_stay_aligned(edit.append_dim, new.decoded[placement.added], old)
     return placement, new, old
 
 
@@ -326,8 +335,11 @@ def _history_line(placement: Placement, new: Opened, call_id: str) -> str:
 
 def _add_attributes(
     patch: Patch, edit: Edit, placement: Placement, new: Opened, line: str, zarr_format: int
-) -> None:
-    """Adds `line` to the store's history. As in xarray, a region sets no other attributes."""
+) -> bool:
+    """Adds `line` to the store's history, and returns whether any other attribute has changed.
+
+    As in xarray, a region sets none.
+    """
     attrs = {
         key: own for key, own in new.stored.attrs.items() if key not in ("history", "coordinates")
     }
@@ -335,9 +347,12 @@ def _add_attributes(
     listed = all_linked(new.stored[placement.added], ["coordinates"])
     gained = set(placement.added) & new.decoded.coords.keys() - new.decoded.indexes.keys() - listed
     with patch.root_attributes(zarr_format) as stored:
+        before = json.dumps(stored)
         stored |= attrs if edit.mode != "r+" else {}
         if gained:
             stored["coordinates"] = " ".join(
                 [*stored.get("coordinates", "").split(), *sorted(map(str, gained))]
             )
+        has_changed = json.dumps(stored) != before
         stored["history"] = f"{stored.get('history', '')}\n{line}".lstrip()
+    return has_changed

@@ -24,7 +24,7 @@ impl Repository<'_> {
             return self.files.check_holds_nothing_else().await.map(|()| EditBase::default());
         };
         self.check_is_writable(&tip)?;
-        Ok(EditBase { version: Some(tip.id().to_string()), finished: None })
+        Ok(EditBase { version: Some(tip.id().to_string()), ..EditBase::default() })
     }
 
     /// Commits `patch`, and returns the new snapshot's id. `None` if the main branch has moved on since the

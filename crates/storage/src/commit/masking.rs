@@ -13,6 +13,8 @@ use std::{
     sync::Arc,
 };
 
+use object_store::{ObjectMeta, path::Path};
+use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
@@ -21,7 +23,11 @@ use super::{
     install::{Changes, Waiting},
     ownership::{Documents, Expected, Found, MARKER_BYTES, marker},
     publish::Replacing,
-    records::layout::{self, Revision},
+    records::{
+        expected_object::ExpectedObject,
+        layout::{self, Revision},
+    },
+    revision::UpdateRecord,
 };
 use crate::Result;
 
@@ -31,6 +37,25 @@ pub struct ReplacedFile {
     pub key: String,
     /// The key at which its successor waits.
     pub staged: String,
+}
+
+/// What the chunks of an edit that is given up are left with.
+#[derive(Debug, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ValuesLeft {
+    Old,
+    New,
+    /// Some have neither the old nor the new values, or they differ in that.
+    Mixed,
+}
+
+/// What lies at a key that an edit changes.
+enum KeyState {
+    /// The base's file, or none if the base has none.
+    Old(Option<ObjectMeta>),
+    Masked,
+    New,
+    Foreign,
 }
 
 impl Destination {
@@ -119,13 +144,23 @@ impl Destination {
         metadata: &Waiting,
         changes: &Changes<'_>,
     ) -> Result<()> {
+        let files = [metadata].into_iter().chain(&changes.chunks).flat_map(|(_, files)| files);
+        self.mask_keys_of(revision, files.collect(), &changes.replaced).await
+    }
+
+    async fn mask_keys_of(
+        &self,
+        revision: Revision,
+        files: Vec<&Staged>,
+        replaced: &BTreeMap<Path, Expected<'_>>,
+    ) -> Result<()> {
         let Some(writer) = self.read_record::<u64>(&layout::masks(revision)).await? else {
             return Ok(());
         };
-        let (folder, checksum) = (&metadata.0, xxh3_64(&marker(writer.into())));
-        let files = [metadata].into_iter().chain(&changes.chunks).flat_map(|(_, files)| files);
+        let (folder, checksum) =
+            (&layout::metadata_staging(revision), xxh3_64(&marker(writer.into())));
         let keys: BTreeMap<_, _> =
-            files.map(|file| (xxh3_64(file.key.as_bytes()), &file.key)).collect();
+            files.into_iter().map(|file| (xxh3_64(file.key.as_bytes()), &file.key)).collect();
         let as_marker = |child| {
             let ListedChild::Object { key: name, len } = child else { return None };
             let key = (*keys.get(&layout::key_hash_in(&name)?)?).clone();
@@ -133,53 +168,112 @@ impl Destination {
                 .filter(|marker| layout::staged(folder, marker) == name)
         };
         let markers = self.client.list(folder, keys.len() as u64, as_marker).await?;
-        let (markers, old) = (Vec::from_iter(&markers), Replacing::Outdated(&changes.replaced));
+        let (markers, old) = (Vec::from_iter(&markers), Replacing::Outdated(replaced));
         self.move_into_place(revision, folder, &markers, old, CONCURRENT_COMMIT_REQUESTS).await?;
         // Another installer's marker may still be on its way to a server that ignores its condition.
         self.revoke_uploads(revision.claim).await
     }
 
-    /// Gives each key that the edit `revision` has masked its new file, since the old one is gone. The masking
-    /// is first completed, unless another program has written one of the chunks (journal 3031).
-    pub(super) async fn unmask(&self, revision: Revision) -> Result<()> {
-        if self.client.len(&layout::masks(revision)).await?.is_none() {
-            return Ok(());
+    /// Gives each key that the edit `revision` has masked its new file, since the old one is gone. Masking that
+    /// has begun is first completed, but for the chunks that another program has written (journals 3031, 3444).
+    pub(super) async fn unmask(
+        &self,
+        revision: Revision,
+        update: &UpdateRecord,
+        is_guest: bool,
+        format: &dyn MetadataFormat,
+    ) -> Result<ValuesLeft> {
+        let base = Revision { number: update.base, ..revision };
+        let contents = self.contents_of_other(base).await?;
+        let (limits, contents) = (contents.limits, contents.into_recorded());
+        let documents = Documents::new(&contents, format);
+        let mut changes = self.changes(revision, update, &limits, &documents).await?;
+        // The chunks of a result's coordinates wait with its documents, and with the markers. A guest has none there.
+        let mut coordinates = (layout::metadata_staging(revision), update.metadata.clone());
+        coordinates
+            .1
+            .retain(|file| !is_guest && contents.objects.get(&file.key).is_some_and(is_coordinate));
+        changes.chunks.push(coordinates.clone());
+
+        if self.client.len(&layout::masks(revision)).await?.is_some() {
+            let unmasked = self.yet_to_be_masked(base, &changes).await?;
+            if !unmasked.is_empty() {
+                let files = unmasked.iter().collect();
+                Box::pin(self.mask_keys_of(revision, files, &changes.replaced)).await?;
+            }
+            self.replace_markers(revision, &coordinates).await?;
+            self.client.remove_tree(&coordinates.0).await?;
+            self.revoke_uploads(revision.claim).await?;
+            for waiting in changes.chunks.iter().filter(|(folder, _)| *folder != coordinates.0) {
+                self.replace_markers(revision, waiting).await?;
+            }
         }
-        let base = Revision { number: self.update_record(revision).await?.base, ..revision };
-        let limits = self.contents_of_other(base).await?.limits;
-        let changes = self.changed_chunks(revision, base, &limits).await?;
-        let markers = (layout::metadata_staging(revision), Vec::new());
-        if self.is_only_masked(&changes).await? {
-            Box::pin(self.mask(revision, &markers, &changes)).await?;
-        }
-        self.client.remove_tree(&markers.0).await?;
-        self.revoke_uploads(revision.claim).await?;
-        for (folder, files) in changes.chunks {
-            let masked = each(&files, CONCURRENT_COMMIT_REQUESTS, |file| async move {
-                let found = self.look(&self.final_key(&file.key)?, Expected::Anything).await?;
-                Ok(matches!(found, Found::Marker(_)).then_some(file))
-            });
-            let masked: Vec<_> = masked.await?.into_iter().flatten().collect();
-            let nothing = Replacing::Files(&BTreeMap::new());
-            self.move_into_place(revision, &folder, &masked, nothing, CONCURRENT_COMMIT_REQUESTS)
-                .await?;
-        }
-        Ok(())
+        let states = self.states_of(&changes).await?;
+        Ok(if states.iter().all(|(_, state)| matches!(state, KeyState::Old(_))) {
+            ValuesLeft::Old
+        } else if states.iter().all(|(_, state)| matches!(state, KeyState::New)) {
+            ValuesLeft::New
+        } else {
+            ValuesLeft::Mixed
+        })
     }
 
-    /// Whether some of the chunks that change are masked, and all others are still as the base has them.
-    async fn is_only_masked(&self, changes: &Changes<'_>) -> Result<bool> {
-        let files: Vec<_> = changes.chunks.iter().flat_map(|(_, files)| files).collect();
-        let are_masked = each(&files, CONCURRENT_COMMIT_REQUESTS, |&file| async move {
-            let key = self.final_key(&file.key)?;
-            let old = changes.replaced.get(&key).copied();
-            Ok(match (self.look(&key, old.unwrap_or(Expected::Anything)).await?, old) {
-                (Found::Marker(_), _) => Some(true),
-                (Found::Own(_), Some(_)) | (Found::Nothing, None) => Some(false),
-                _ => None,
-            })
+    /// Moves those of the waiting files whose keys are masked.
+    async fn replace_markers(&self, revision: Revision, (folder, files): &Waiting) -> Result<()> {
+        let masked = each(files, CONCURRENT_COMMIT_REQUESTS, |file| async move {
+            let found = self.look(&self.final_key(&file.key)?, Expected::Anything).await?;
+            Ok(matches!(found, Found::Marker(_)).then_some(file))
         });
-        let are_masked = are_masked.await?;
-        Ok(are_masked.contains(&Some(true)) && !are_masked.contains(&None))
+        let masked: Vec<_> = masked.await?.into_iter().flatten().collect();
+        let nothing = Replacing::Files(&BTreeMap::new());
+        self.move_into_place(revision, folder, &masked, nothing, CONCURRENT_COMMIT_REQUESTS)
+            .await
+            .map(drop)
     }
+
+    /// If some of the keys that change are masked, the new files of those that are still as `base` has them.
+    async fn yet_to_be_masked(&self, base: Revision, changes: &Changes<'_>) -> Result<Vec<Staged>> {
+        let states = self.states_of(changes).await?;
+        if !states.iter().any(|(_, state)| matches!(state, KeyState::Masked)) {
+            return Ok(Vec::new());
+        }
+        // A program that has written some of the chunks may have written old values to others on purpose.
+        let mut committed_at = None;
+        if states.iter().any(|(_, state)| matches!(state, KeyState::Foreign)) {
+            let commit = self.client.describe(&layout::next(base)).await?;
+            committed_at = commit.map(|(seen, _)| seen.last_modified);
+        }
+        let is_untouched =
+            |seen: &ObjectMeta| committed_at.is_none_or(|at| seen.last_modified <= at);
+        let untouched = states.into_iter().filter(
+            |(_, state)| matches!(state, KeyState::Old(seen) if seen.as_ref().is_none_or(is_untouched)),
+        );
+        Ok(untouched.map(|(file, _)| file.clone()).collect())
+    }
+
+    /// Each new chunk that differs from the base's, and what lies at its key.
+    async fn states_of<'a>(&self, changes: &'a Changes<'_>) -> Result<Vec<(&'a Staged, KeyState)>> {
+        let files: Vec<_> = changes.chunks.iter().flat_map(|(_, files)| files).collect();
+        let states = each(&files, CONCURRENT_COMMIT_REQUESTS, |&file| async move {
+            let (key, new) = (self.final_key(&file.key)?, Expected::of(file, None));
+            let old = changes.replaced.get(&key).copied();
+            if matches!(old, Some(Expected::File { checksum, .. }) if checksum == file.checksum) {
+                return Ok(None);
+            }
+            let state = match (self.look(&key, old.unwrap_or(new)).await?, old) {
+                (Found::Marker(_), _) => KeyState::Masked,
+                (Found::Own(seen), Some(_)) => KeyState::Old(Some(seen)),
+                (Found::Nothing, None) => KeyState::Old(None),
+                (Found::Own(_), None) => KeyState::New,
+                _ if matches!(self.look(&key, new).await?, Found::Own(_)) => KeyState::New,
+                _ => KeyState::Foreign,
+            };
+            Ok(Some((file, state)))
+        });
+        Ok(states.await?.into_iter().flatten().collect())
+    }
+}
+
+fn is_coordinate(object: &ExpectedObject) -> bool {
+    matches!(object, ExpectedObject::Bytes { .. })
 }

@@ -4,7 +4,7 @@
 //! goes on as in any result, and removes its records when it is done. Deleting such a claim removes no file
 //! of the store.
 
-use super::{CONCURRENT_READS, Patch, lock::lock_key};
+use super::{CONCURRENT_READS, EditBase, Patch, lock::lock_key};
 use crate::{
     Claim, Destination, Error, Manifest, ManifestLimits, MetadataFormat, RESULT_FORMAT, Result,
     ResultFile, ResultMetadata, Sha256, Staged,
@@ -58,9 +58,9 @@ impl Destination {
             self.remove_records_of_guest(ours.id).await?;
             return Ok(outcome.unwrap_or(false));
         }
-        match (outcome, self.end_guest_claim(ours).await) {
+        match (outcome, self.end_guest_claim(ours, None).await) {
             (Ok(true), Err(error)) => Err(self.unfinished_edit(&error)),
-            (_, Ok(true)) => Ok(true),
+            (_, Ok(EditBase { finished: Some(_), .. })) => Ok(true),
             (outcome, _) => outcome,
         }
     }
@@ -102,22 +102,31 @@ impl Destination {
     }
 
     /// Finishes the edit of a guest's `claim` if it has committed, and otherwise makes sure that it never
-    /// will. Then removes the claim. Returns whether the edit is known to be done.
-    pub(super) async fn end_guest_claim(&self, claim: ClaimRecord) -> Result<bool> {
-        let (id, mut is_done) = (claim.id, false);
+    /// will. Then removes the claim. Returns what is known to have become of the edit.
+    pub(super) async fn end_guest_claim(
+        &self,
+        claim: ClaimRecord,
+        unwanted: Option<&str>,
+    ) -> Result<EditBase> {
+        let (id, mut base) = (claim.id, EditBase::default());
         let ended = async {
             if !claim.is_deleted {
                 // A base that is its own successor is an abort record.
                 let number = self.create_record(&layout::next(Revision::first(id)), &0).await?;
                 let revision = Revision { claim: id, number };
-                is_done = number > 0 && self.finish_or_give_up(revision, true, &AnyFormat).await?;
+                if number > 0 {
+                    base.given_up =
+                        self.finish_or_give_up(revision, true, unwanted, &AnyFormat).await?;
+                    base.finished =
+                        base.given_up.is_none().then(|| format!("{:032x}", claim.request_hash));
+                }
             }
             self.remove_as_guest(claim).await
         };
         match ended.await {
             Err(error) if self.is_live(id).await? => Err(error),
             // Another edit may have ended the claim. The next one removes a tombstone that is left.
-            _ => self.remove_records_of_guest(id).await.map(|()| is_done),
+            _ => self.remove_records_of_guest(id).await.map(|()| base),
         }
     }
 

@@ -36,6 +36,9 @@ pub(super) fn lock_key() -> Path {
 }
 
 impl Destination {
+    /// The words by which a client knows the refusal of [`Self::await_edit`], which a cluster passes on as text.
+    pub const UNFINISHED_EDIT: &str = "has an append or a region write that is unfinished";
+
     /// Awaits `work` once no other process is editing DEST.
     pub async fn with_edit_lock<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
         let holder = &format!("{:016x}", rand::random::<u64>());
@@ -86,10 +89,13 @@ impl Destination {
                 (last_heartbeat, changed_at) = (heartbeat, Instant::now());
             }
             if changed_at.elapsed() > ABANDONED_AFTER || start.elapsed() > MAX_READERS_WAIT {
-                let problem = "has an append or a region write that is unfinished: some chunks are old, and \
-                               some are new\n  If it was interrupted, make that call again, or open the store \
-                               with `gridshift.source` in Python. Either finishes it.";
-                return if is_edit { Err(self.occupied(problem.into())) } else { Ok(false) };
+                let problem = format!(
+                    "{}: some chunks are old, and some are new\n  If it was interrupted, make that call again. \
+                     Or have somebody who may write there run a job on the store, or open it with \
+                     `gridshift.source`. Each finishes it.",
+                    Self::UNFINISHED_EDIT
+                );
+                return if is_edit { Err(self.occupied(problem)) } else { Ok(false) };
             }
             sleep(POLL_INTERVAL).await;
         }

@@ -21,6 +21,7 @@ use super::{
     Claim, Destination, KeptFrom, Manifest, ManifestLimits, MetadataFormat, ResultFile,
     ResultMetadata, Slot, Staged,
     client::{CONCURRENT_COMMIT_REQUESTS, each},
+    masking::ValuesLeft,
     records::{
         envelope,
         expected_object::ExpectedObject,
@@ -43,6 +44,15 @@ pub struct EditBase {
     pub version: Option<String>,
     /// The [request](Patch::request) of an edit that had been interrupted, and has just been finished.
     pub finished: Option<String>,
+    /// An edit that had been interrupted, and has just been given up.
+    pub given_up: Option<GivenUp>,
+}
+
+/// A committed edit whose documents will never be installed.
+#[derive(Debug, Serialize)]
+pub struct GivenUp {
+    description: String,
+    values: ValuesLeft,
 }
 
 fn version_of(revision: Revision) -> String {
@@ -52,14 +62,23 @@ fn version_of(revision: Revision) -> String {
 impl Destination {
     /// Finishes an edit or update that has committed, and refuses a result that is not whole.
     pub async fn edit_base(&self, format: &dyn MetadataFormat) -> Result<EditBase> {
+        self.edit_base_without(None, format).await
+    }
+
+    /// Like [`Self::edit_base`], but an interrupted edit that would make the version `unwanted` is given up.
+    pub async fn edit_base_without(
+        &self,
+        unwanted: Option<&str>,
+        format: &dyn MetadataFormat,
+    ) -> Result<EditBase> {
         if self.claim_record().await?.is_none() {
             return Ok(EditBase::default());
         }
         let look = async {
-            let mut outcome = self.try_edit_base(format).await;
+            let mut outcome = self.try_edit_base(unwanted, format).await;
             for _ in 1..MAX_LOOKS {
                 if outcome.as_ref().is_err_and(|error| !error.is_transient()) {
-                    outcome = self.try_edit_base(format).await;
+                    outcome = self.try_edit_base(unwanted, format).await;
                 }
             }
             outcome
@@ -73,12 +92,14 @@ impl Destination {
         self.occupied(format!("cannot be changed at present: {problem}\n  Try again later."))
     }
 
-    async fn try_edit_base(&self, format: &dyn MetadataFormat) -> Result<EditBase> {
+    async fn try_edit_base(
+        &self,
+        unwanted: Option<&str>,
+        format: &dyn MetadataFormat,
+    ) -> Result<EditBase> {
         let Some(record) = self.claim_record().await? else { return Ok(EditBase::default()) };
         if record.is_guest {
-            let request = format!("{:032x}", record.request_hash);
-            let is_done = self.end_guest_claim(record).await?;
-            return Ok(EditBase { version: None, finished: is_done.then_some(request) });
+            return self.end_guest_claim(record, unwanted).await;
         }
         let record = self.usable(record)?;
         let history = self.history(record.id).await?;
@@ -89,8 +110,10 @@ impl Destination {
         let (current, mut finished) = (history.incoming.unwrap_or(history.current), None);
         if history.incoming.is_some() {
             let update = self.update_record(current).await;
-            if !self.finish_or_give_up(current, false, format).await? {
-                return self.remove_as_guest(record).await.map(|()| EditBase::default());
+            let given_up = self.finish_or_give_up(current, false, unwanted, format).await?;
+            if given_up.is_some() {
+                self.remove_as_guest(record).await?;
+                return Ok(EditBase { given_up, ..EditBase::default() });
             }
             finished = update.ok().map(|update| format!("{:032x}", update.request_hash));
         }
@@ -101,27 +124,30 @@ impl Destination {
                            its request again.";
             return Err(self.occupied(problem.into()));
         }
-        Ok(EditBase { version: Some(version_of(current)), finished })
+        Ok(EditBase { version: Some(version_of(current)), finished, given_up: None })
     }
 
-    /// Installs the committed `revision`, unless it is an edit that would undo what another program has written
-    /// since. It then returns false, and the claim must be ended (journal 2306).
+    /// Installs the committed `revision`, unless it is an edit that is `unwanted`, or would undo what another
+    /// program has written since. That is returned, and the claim must be ended (journal 2306).
     async fn finish_or_give_up(
         &self,
         revision: Revision,
         is_guest: bool,
+        unwanted: Option<&str>,
         format: &dyn MetadataFormat,
-    ) -> Result<bool> {
+    ) -> Result<Option<GivenUp>> {
         if self.client.len(&layout::installed(revision)).await?.is_none()
             && self.client.len(&layout::edit(revision)).await?.is_some()
-            && Box::pin(self.is_overtaken(revision, is_guest, format)).await?
+            && (unwanted == Some(&version_of(revision))
+                || Box::pin(self.is_overtaken(revision, is_guest, format)).await?)
         {
-            Box::pin(self.unmask(revision)).await?;
+            let update = self.update_record(revision).await?;
+            let values = Box::pin(self.unmask(revision, &update, is_guest, format)).await?;
             if self.hand_over(revision).await? {
-                return Ok(false);
+                return Ok(Some(GivenUp { description: update.description, values }));
             }
         }
-        Box::pin(self.install(revision, None, format)).await.map(|()| true)
+        Box::pin(self.install(revision, None, format)).await.map(|()| None)
     }
 
     /// Makes `revision` its own successor, so that no other can follow it. False if one already has.
