@@ -1396,6 +1396,13 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [3259](3259-a-region-could-not-mend-a-chunk.md) A region could not mend a chunk
 - [3260](3260-what-the-fixes-cost.md) What the fixes cost on everyday work
 - [3300](3300-further-changed-tests-and-closures-read-again.md) Further changes to tests, and closed bugs, read again
+- [3440](3440-a-killed-append-left-an-unconsolidated-variable-short.md) A killed append left an unconsolidated variable too short
+- [3441](3441-an-edit-of-the-root-unaligned-its-tree.md) An edit of the root left its tree unaligned
+- [3442](3442-units-that-an-edit-did-not-notice.md) Units that an edit did not notice
+- [3443](3443-auxiliary-dates-out-of-order.md) Auxiliary dates were appended out of order
+- [3444](3444-a-region-that-is-given-up-is-completed.md) A killed region write stayed half written beside another program's chunk
+- [3445](3445-the-command-line-finishes-a-killed-edit.md) The command line refused a source for good after a killed append
+- [3446](3446-two-refusals-of-edits-that-stay.md) Two refusals that stay
 - [3480](3480-a-float32-label-in-a-comparison.md) An expression compared float32 labels in float64
 - [3481](3481-integers-with-an-empty-period.md) The extremes of integers overflowed though a period was empty
 - [3482](3482-beyond-the-range-of-nanoseconds.md) Dates near the ends of nanoseconds raised `OverflowError`

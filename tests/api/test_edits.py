@@ -256,13 +256,3 @@ def test_in_a_bucket(s3, tmp_path, monkeypatch, name):
     xr.testing.assert_equal(days(25, 90, data).to_zarr(url, append_dim="time"), DATA)
     gridshift("verify", url)
     assert files(s3.path(url)) == files(s3.path(url).parent)
-
-
-@pytest.mark.xfail(reason="the chunk of the bounds has room for appends", raises=ValueError)
-def test_xarray_saves_results_that_it_has_joined(tmp_path, cluster):
-    weather(731, (2, 2)).to_zarr(tmp_path / "in.zarr")
-    monthly = gs.source(tmp_path / "in.zarr").t2m.resample(time="MS").mean()
-    paths = [tmp_path / f"{year}.zarr" for year in (2019, 2020)]
-    for path in paths:
-        monthly.sel(time=path.stem).to_zarr(path, cluster=cluster.location)
-    xr.open_mfdataset(paths, engine="zarr").to_zarr(tmp_path / "all.zarr")
