@@ -8,6 +8,7 @@ import threading
 import pytest
 import xxhash
 
+import gridshift as gs
 from support import chunk_hashes, files, folder_bytes, gridshift, wait_until
 from support.clients.wire import OK, PROBE, PROTOCOL, UNIMPLEMENTED, Channel
 from support.faults import BadDisk, Held, pause
@@ -243,6 +244,48 @@ def test_the_command_that_restarts_a_job_is_the_same_request(new_cluster, source
 
     assert option in command
     assert ("--overwrite" in command) == (option == "--absent-chunks fill")
+
+
+@pytest.mark.parametrize("call", ["append", "squeeze", "attributes"])
+def test_a_job_that_no_command_spells_is_advised_none(new_cluster, source, tmp_path, call):
+    cluster, dest = (
+        new_cluster(1, QUICK),
+        tmp_path / ".gridshift-0a1b" if call == "append" else tmp_path / "out",
+    )
+    data = gs.source(source)
+    data = data.isel(lat=0) if call == "squeeze" else data
+    data = data.assign_attrs(doi="10.1/x") if call == "attributes" else data
+    data.chunk(time=8760).plan().save(plan := tmp_path / "plan.json")
+    with Held(source / "t2m/c/10000/0/0"):
+        job = cluster.submit(source, dest, f"--plan={plan}")
+        cluster.kill()
+    edit(cluster.location / "jobs" / job, {}, format=999)
+    cluster.add(1, QUICK)
+
+    advice = cluster.wait(job, status=1)["error"].partition("To restart it, ")[2]
+
+    assert "As a command" not in advice
+    assert ("--overwrite" in advice, "repeat the call" in advice) == (
+        call != "append",
+        call == "append",
+    )
+
+
+def test_grants_are_not_changed_under_nodes_of_another_version(new_cluster, tmp_path):
+    (cluster := new_cluster(1)).kill()
+    with renewed_by_another_version(newest_lease(cluster)):
+        refused = gridshift("allow", cluster.location, f"--read={tmp_path}/in", status=2)
+    assert "99.0.0" in refused["error"]
+    assert not (cluster.location / "policy.json").exists()
+
+
+def test_a_revoked_token_leaves_no_file_that_an_earlier_release_takes_for_one(new_cluster):
+    """0.7.0 takes each name with a `+` for a user's token."""
+    cluster = new_cluster(1)
+    gridshift("token", "create", cluster.location, "ada")
+    assert len(list(cluster.location.glob("tokens/*+*"))) == 1
+    gridshift("token", "revoke", cluster.location, "ada")
+    assert list(cluster.location.glob("tokens/*+*")) == []
 
 
 def test_nodes_and_clients_are_refused_by_a_cluster_of_another_version(new_cluster):

@@ -40,6 +40,17 @@ OPEN_JOBS = {"p90": P90, "percent": PERCENT}
 CACHING = ("--cache=1GiB", "--local-cache=64MiB", "--settle-time=0s")
 
 
+ALIKE = {
+    "described": (lambda ds: ds.assign_attrs(doi="10.1/x"), lambda ds: ds),
+    "squeezed": (lambda ds: ds.isel(lat=0), lambda ds: ds.isel(lat=slice(1))),
+}
+"""Pairs of requests with one `history`."""
+
+
+def maxima_of(selection):
+    return selection(gs.source(SOURCE)).resample(time="YS").max()
+
+
 def new_server(home: Path) -> S3Server:
     server = S3Server(home)
     server.client().create_bucket(Bucket=BUCKET.removeprefix("s3://"))
@@ -75,6 +86,8 @@ def record(home: Path):
         lazy.resample(time="YS").quantile(0.9).plan().save(machine / "python-p90.json")
         lazy.weighted(lazy).mean("lat").plan().save(machine / "python-weighted.json")
         lazy.interp(lat=HALFWAY).plan().save(machine / "python-interp.json")
+        for name, (selection, _) in ALIKE.items():
+            maxima_of(selection).to_zarr(machine / name)
         gridshift("run", SOURCE, machine / "p_{year}.nc", "--sel=time=2000", *PERCENT)
         pack({"bucket": s3.path(BUCKET), "machine": machine})
 
@@ -246,6 +259,18 @@ def test_the_same_command_computes_an_open_jobs_result_again(upgraded, name, tmp
     assert upgraded.cluster.run(SOURCE, dest, *OPEN_JOBS[name])["sub_shuffles_reused"] == 0
     gridshift("run", SOURCE, tmp_path / "fresh", *OPEN_JOBS[name])
     assert chunk_hashes(upgraded.s3.path(dest)) == chunk_hashes(tmp_path / "fresh")
+
+
+@TRUSTED
+@pytest.mark.parametrize("name", ALIKE)
+def test_a_result_is_computed_again_only_by_its_own_request(machine, name):
+    (own, other), before = ALIKE[name], tree_hashes(dest := machine / name)
+    with pytest.raises(gs.RequestRefused, match="another request"):
+        maxima_of(other).to_zarr(dest)
+    assert tree_hashes(dest) == before
+
+    maxima_of(own).to_zarr(dest)
+    assert "Gridshift 0.7.0" not in gs.open(dest).attrs["history"]
 
 
 @TRUSTED

@@ -3,7 +3,7 @@
 
 use anyhow::{Result, bail};
 use clap::{ArgGroup, Args, Subcommand};
-use gridshift_cluster::{Policy, Tokens};
+use gridshift_cluster::{Client, Error, Policy, Tokens};
 use gridshift_storage::Location;
 use serde_json::json;
 
@@ -89,6 +89,11 @@ pub struct AllowCommand {
 impl AllowCommand {
     pub async fn execute(self, output: Output) -> Result<ExitState> {
         let policy = if self.functions || !(self.read.is_empty() && self.write.is_empty()) {
+            // Nodes of another version could not read the policy afterwards.
+            match Client::connect(&self.cluster, None).await {
+                Err(Error::NoCluster(_)) => {}
+                client => client?.check_version().await?,
+            }
             Policy::edit(&self.cluster, async |policy| self.change_all(policy).await).await?
         } else {
             Policy::load(&*self.cluster.open()?, &self.cluster).await?

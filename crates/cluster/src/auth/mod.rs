@@ -3,7 +3,7 @@
 //! ```text
 //! identity.pem      the key of every node: whoever can read it is the operator
 //! certificate.pem   its public half, by which a user knows the cluster
-//! tokens/USER+HASH  one empty file for each token
+//! tokens/USER+HASH  one empty file for each token, and `HASH.revoked` for each that has ended
 //! policy.json       what users may read, and where each may write
 //! ```
 //!

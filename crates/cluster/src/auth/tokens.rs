@@ -25,8 +25,8 @@ use super::{
 use crate::Error;
 
 const FOLDER: &str = "tokens";
-/// Stands for the user in the name of a tombstone. No user can have this name.
-const TOMBSTONE: &str = "";
+/// What follows the hash in the name of a tombstone. That has no `+`, so no release takes it for a token.
+const TOMBSTONE: &str = ".revoked";
 /// Lets people and secret scanners tell what they have found.
 const PREFIX: &str = "gst_";
 /// How long a listing is cached, and so how long a revoked token may go on working.
@@ -144,7 +144,7 @@ impl Tokens {
         let mut own = self.read().await?;
         own.retain(|_, holder| holder == user);
         for hash in own.keys() {
-            let tombstone = file_of(TOMBSTONE, hash);
+            let tombstone = format!("{FOLDER}/{hash}{TOMBSTONE}");
             files::write(&self.cluster, &tombstone, FileKind::Public, String::new()).await?;
         }
         // The tombstones have revoked them. GCS and Azure fail a deletion that is repeated after a lost answer.
@@ -236,12 +236,12 @@ impl Tokens {
     ) -> Result<(BTreeMap<String, String>, BTreeSet<String>), Error> {
         let files = self.store.list(Some(&FOLDER.into())).try_collect::<Vec<_>>().await;
         let files = files.map_err(|error| self.failed(&error))?;
-        let names = files.iter().filter_map(|file| file.location.filename()?.split_once('+'));
-        let entries = names.map(|(user, hash)| (hash.to_owned(), user.to_owned()));
-        let (revoked, mut users_by_hash): (BTreeMap<_, _>, _) =
-            entries.partition(|(_, user)| user == TOMBSTONE);
-        users_by_hash.retain(|hash, _| !revoked.contains_key(hash));
-        Ok((users_by_hash, revoked.into_keys().collect()))
+        let names = || files.iter().filter_map(|file| file.location.filename());
+        let revoked: BTreeSet<String> =
+            names().filter_map(|name| Some(name.strip_suffix(TOMBSTONE)?.into())).collect();
+        let tokens = names().filter_map(|name| name.split_once('+'));
+        let valid = tokens.filter(|(_, hash)| !revoked.contains(*hash));
+        Ok((valid.map(|(user, hash)| (hash.into(), user.into())).collect(), revoked))
     }
 
     fn failed(&self, error: &object_store::Error) -> Error {

@@ -34,23 +34,23 @@ impl Destination {
         )))
     }
 
-    /// Whether DEST holds what an earlier release has computed for the request with this `description`, and no
-    /// unfinished update of another request.
-    pub async fn holds_outdated_result_of(&self, description: &str) -> Result<bool> {
+    /// The [provenance](super::ResultMetadata::provenance) of what an earlier release has computed in DEST for the
+    /// request with this `description`. `None` if DEST holds anything else, or an unfinished update of another request.
+    pub async fn outdated_result_of(&self, description: &str) -> Result<Option<String>> {
         let claim = self.claim_record().await?.and_then(|claim| self.usable(claim).ok());
-        let Some(claim) = claim else { return Ok(false) };
+        let Some(claim) = claim else { return Ok(None) };
         let history = self.history(claim.id).await?;
         let current = self.request_of(&claim, history.current).await?;
         if !current.is_outdated || current.description != description {
-            return Ok(false);
+            return Ok(None);
         }
-        let Some(&newest) = history.unfinished().last() else { return Ok(true) };
         // An update that was stopped before it had its record has computed nothing.
-        Ok(self
-            .request_of(&claim, newest)
-            .await
-            .ok()
-            .is_none_or(|own| own.description == description))
+        if let Some(&newest) = history.unfinished().last()
+            && self.request_of(&claim, newest).await.is_ok_and(|own| own.description != description)
+        {
+            return Ok(None);
+        }
+        Ok(Some(self.contents_of_other(history.current).await?.provenance))
     }
 
     /// The request that has made `revision` of the result with this `claim`.

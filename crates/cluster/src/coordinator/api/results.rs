@@ -191,7 +191,7 @@ pub(super) async fn check_folder_owner(
 }
 
 /// Whether `submission` has met this `refusal` only because an earlier release computed its result in `dest`.
-/// Only the description in `metadata` can tell, so that must leave nothing out.
+/// The description in `metadata` must tell, and the attributes, of which a description leaves some out.
 pub(super) async fn reruns(
     refusal: &Error,
     dest: &Destination,
@@ -205,7 +205,9 @@ pub(super) async fn reruns(
         // That release did not record which chunks were absent, so lost ones would be filled unasked.
         && !gridshift_formats::CatalogQuery::from(&submission.request).fills_absent_chunks
         && !metadata.description.contains("...}")
-        && dest.holds_outdated_result_of(&metadata.description).await.unwrap_or(false)
+        && dest.outdated_result_of(&metadata.description).await.ok().flatten().is_some_and(|old| {
+            gridshift_formats::writes_all_attributes_of(&metadata.provenance, &old)
+        })
 }
 
 /// Whether `dest` is the hidden folder in which a client has a result made.

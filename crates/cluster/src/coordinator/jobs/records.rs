@@ -109,12 +109,14 @@ impl StableFields {
         let option = match mode {
             _ if *fill => return "To restart it, run `gridshift precompute --fill` again.".into(),
             _ if *sink => "--sink",
+            // A client gives an append, an overwrite, a NetCDF result or a temporary one a hidden DEST.
+            _ if dest.to_string().contains(".gridshift-") => {
+                return "To restart it, repeat the call or the command that began it.".into();
+            }
             WriteMode::Update => "--update",
             WriteMode::Resume | WriteMode::Recompute => "--overwrite",
         };
-        // A client gives an overwrite, a NetCDF result or a temporary one a hidden DEST.
-        let is_named = dest.split_name().is_some_and(|(_, name)| !name.contains(".gridshift-"));
-        let plan = LogicalPlan::from_json(request.get()).ok().filter(|_| is_named);
+        let plan = LogicalPlan::from_json(request.get()).ok();
         let command = plan.as_ref().and_then(exact_flags).map(|flags| {
             let [source, dest, cluster] = [source, dest, cluster].map(|at| quoted(at.to_string()));
             format!(
@@ -139,7 +141,15 @@ fn exact_flags(plan: &LogicalPlan) -> Option<RequestFlags> {
     let scan @ Scan { absent_chunks, extra_bytes, old_result, .. } = scan_of(plan)?;
     let flags =
         RequestFlags { absent_chunks, extra_bytes, old_result, ..RequestFlags::spelling(plan)? };
-    (scan_of(&flags.to_plan().ok()?)? == scan).then_some(flags)
+    let has_no_flag = |operator: &Operator| match operator {
+        Operator::Select(select) => select.squeeze || select.drop,
+        Operator::Aggregate(aggregate) => aggregate.like.is_some(),
+        Operator::Write(write) => write.attributes.is_some(),
+        _ => false,
+    };
+    let is_exact =
+        scan_of(&flags.to_plan().ok()?)? == scan && !plan.operators().iter().any(has_no_flag);
+    is_exact.then_some(flags)
 }
 
 /// Writes `record` to CLUSTER, with the job's `plan` and its present `age`.
