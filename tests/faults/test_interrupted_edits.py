@@ -313,6 +313,22 @@ def test_a_correction_that_is_killed_as_it_reports_is_not_repeated_unasked(bucke
     bucket.holds(days(0, 4) + 1)
 
 
+@pytest.mark.parametrize("call", ["(gs.source(store) + 1).to_zarr(store, mode='r+')", APPEND])
+def test_a_killed_edit_of_0_7_is_not_repeated_unasked(bucket, call):
+    without_marks = (
+        "from gridshift.edit import history, write; write.mark = lambda *_: ''; "
+        "history.describe = lambda place, own: f'(edit {own} of {history._spans(place)})'; "
+    )
+    data = DATA.drop_vars("time")
+    bucket.by_xarray(days(0, 4, data), encoding=CHUNKS)
+    bucket.kill_at(FIRST_MOVE, without_marks + call, days(4, 12, data))
+    gs.source(bucket.url)
+    with pytest.raises(gs.GridshiftError, match="has been applied"):
+        bucket.run(call)
+    bucket.holds(data if call == APPEND else days(0, 4, data) + 1)
+    assert bucket.run(call).sizes["time"] == (20 if call == APPEND else 4)
+
+
 def test_a_correction_that_was_given_up_is_not_repeated_unasked(bucket):
     bucket.by_xarray(days(0, 4), encoding=CHUNKS)
     bucket.kill_at(LAST_MOVE, IN_PLACE)

@@ -2,11 +2,12 @@
 
 from __future__ import annotations
 
+import hashlib
 import itertools
 import json
 import re
 import threading
-from collections.abc import Collection
+from collections.abc import Collection, Hashable, Mapping
 
 from gridshift.edit.placement import Placement
 from gridshift.errors import ResultReplaced
@@ -52,6 +53,20 @@ def is_last_edit_of(placement: Placement, history: str, mark: str) -> bool:
     own, *later = [what for _, what in edits] or [""]
     is_same = own.startswith(f"{_spans(placement)})")
     return is_same and not any(_overlaps(placement, what) for what in later)
+
+
+def mark_for_unmarked(line: str) -> str | None:
+    """If `line` is that of an edit of 0.7.0, which has no mark, one that puts it in doubt."""
+    if not (edit := re.search(r"\(edit (\w+) of ([^()]*)\) ?$", line)):
+        return None
+    region = {dim: slice(int(start), int(stop)) for dim, start, stop in _SPAN.findall(edit[2])}
+    return f"[doubtful {identity_of_region(region)} {edit[1]}]"
+
+
+def identity_of_region(region: Mapping[Hashable, slice]) -> str:
+    """All that tells the repetition of an edit of 0.7.0 (journal 3447)."""
+    spans = sorted((str(dim), span.start, span.stop) for dim, span in region.items())
+    return f"region{hashlib.sha256(json.dumps(spans).encode()).hexdigest()[:8]}"
 
 
 def _spans(placement: Placement) -> str:

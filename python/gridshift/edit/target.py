@@ -18,6 +18,7 @@ import xarray as xr
 from zarr.abc.store import Store
 
 from gridshift import backend, engine
+from gridshift.edit.history import mark_for_unmarked
 from gridshift.edit.patch import Patch, read_document
 from gridshift.edit.recovery import Unfinished, complete_documents, consolidate_format_2
 from gridshift.errors import GridshiftError, RequestRefused
@@ -80,7 +81,14 @@ class Target:
         return target
 
     def _doubt(self, finished: Unfinished, patch: Patch) -> None:
-        """Notes that a call which was interrupted as it reported its edit may not have returned."""
+        """Notes that a call which was interrupted as it reported its edit may not have returned.
+
+        So may one of 0.7.0, which reported nothing.
+        """
+        with patch.root_attributes(self.zarr_format) as attrs:
+            last = str(attrs.get("history")).rpartition("\n")[2]
+            if last.startswith(finished.line) and (missing := mark_for_unmarked(last)):
+                attrs["history"] += f" {missing}"
         if marks := re.search(r"\[unreported (\w+ \w+)\] is (\[.* by \w+\])$", finished.line):
             with patch.root_attributes(self.zarr_format) as attrs:
                 if marks[2] in str(attrs.get("history")) and marks[1] not in attrs["history"]:

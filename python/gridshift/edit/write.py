@@ -189,7 +189,7 @@ def _compute(
             f"written to {target.location}. It may have changed some values, or all\n"
             "  Check them. The same call again would change those a second time.",
         )
-    _check_is_not_in_doubt(target, earlier)
+    _check_is_not_in_doubt(target, earlier or _mark_of_0_7(edit, data, target))
     if earlier and edit.append_dim is None:
         planned = Opened.result(store_of(data.planned))
         placement, _, old = _place(edit, planned, data, target)
@@ -228,13 +228,26 @@ def _compute(
     return _Computed(data, location, new, request + values, needs_mark)
 
 
+def _mark_of_0_7(edit: Edit, data: NewData, target: Target) -> str | None:
+    """The mark of an interrupted edit of 0.7.0 that this call may repeat, if that would do harm."""
+    if not find_mark(target, r"region\w+"):
+        return None
+    planned, dim = Opened.result(store_of(data.planned)), edit.append_dim
+    if not (data.changes_input if dim is None else dim not in planned.stored.variables):
+        return None
+    region = dict(_place(edit, planned, data, target)[0].region)
+    if dim is not None:
+        region[dim] = slice(2 * region[dim].start - region[dim].stop, region[dim].start)
+    return find_mark(target, history.identity_of_region(region))
+
+
 def _check_is_not_in_doubt(target: Target, earlier: str | None) -> None:
     """Refuses once to repeat the edit with the mark `earlier`, if its call may have returned."""
     if earlier and earlier.startswith("[doubtful"):
         _refuse_once(
             target,
             earlier,
-            f"an equal call, which was interrupted at its very end, has been applied to "
+            f"a call like this one, which was interrupted near its end, has been applied to "
             f"{target.location}\n  Make this call again only if it is to be applied a second time.",
         )
 
