@@ -406,7 +406,7 @@ def test_the_scalar_of_a_squeezed_step_outlasts_a_conflict(tmp_path):
     assert ((step - lazy) + step).sum("time").compute().run == 6
 
 
-@pytest.mark.parametrize("dtype", ["u1", "u2", "u4", "u8", "i2", "i4"])
+@pytest.mark.parametrize("dtype", ["u1", "u2", "u4", "u8", "i1"])
 @pytest.mark.parametrize(
     "code",
     [

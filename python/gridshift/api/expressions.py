@@ -49,8 +49,8 @@ _KEEP_TYPES = _names(
 _PASS_VALUES_ON = _names(
     "min max positive negative absolute maximum minimum fmax fmin where mask ffill bfill first last"
 )
-_SHORT_INTEGERS = _names("int8 int16 int32 uint8 uint16 uint32 uint64")
-"""The types that do not hold every integer that the engine computes with."""
+_SHORT_INTEGERS = _names("int8 uint8 uint16 uint32 uint64")
+"""The types that ordinary arithmetic leaves, as a negative difference does."""
 _ENDS_IN_A_SUM = re.compile(r": (sum|mean)( (within|over) \w+)?( \([^()]*\))?$")
 """The `cell_methods` of a mean or a sum."""
 
@@ -134,7 +134,7 @@ def _types_with_gaps(operand: Any) -> set[str | None]:
 
 @functools.lru_cache(maxsize=64)
 def _type_if_padded(source: str, aggregate: Node) -> str | None:
-    """Asks the engine, unless `aggregate` is known to read only floats and int64."""
+    """Asks the engine, unless `aggregate` is known to read none of `_SHORT_INTEGERS`."""
 
     def stored(node: Node) -> Any:
         copied = Variable(source, node.then("map", expr=[{"input": 0}]), "", ())
