@@ -6,6 +6,7 @@ import xarray as xr
 
 import gridshift
 from support import gridshift as command
+from support.data.archives import write
 
 
 def test_a_slice_after_rolling_reads_only_its_windows():
@@ -23,6 +24,33 @@ def test_a_slice_after_rolling_has_the_same_values_at_its_ends(new_both, center)
     both.run(f"smooth = ds.x.isel(n=slice(2, None)).rolling(n=6, center={center}).sum()")
     for ends in ("1, 9", "15, 20", "30, None"):
         both.assert_same(f"smooth.isel(n=slice({ends})).isel(n=slice(1, None))", rtol=0)
+
+
+@pytest.mark.parametrize(
+    ("method", "year"), [("cumsum", "2002"), ("ffill", "2002"), ("bfill", "2009")]
+)
+def test_a_slice_after_a_running_sum_or_a_fill_reads_only_one_side(method, year):
+    t = gridshift.source("synth://?years=2001..2010&grid=2x2").t2m
+    (scan,) = getattr(t, method)("time").sel(time=year).plan().stages[0]["scans"]
+    assert scan["input_chunks"] == 2 * 8760
+
+
+@pytest.mark.parametrize("method", ["cumsum", "ffill", "bfill"])
+def test_a_part_of_a_running_sum_or_a_fill_has_the_values_of_the_whole(tmp_path, method):
+    values = np.where(np.arange(60) % 19 == 4, np.arange(60), np.nan)
+    data = xr.Dataset({"x": ("n", values)}, {"n": np.arange(60)})
+    source = gridshift.source(write(data, tmp_path / "in", {"n": 7})).x
+    lazy = getattr(source.isel(n=slice(2, None)), method)("n")
+    whole = lazy.compute()
+    parts = [slice(0, 2), slice(9, 15), slice(44, 50), [17, 5], [45, 30], 10, -1]
+    for part in parts:
+        xr.testing.assert_equal(lazy.isel(n=part).compute(), whole.isel(n=part))
+    for then in (
+        lambda own: own.isel(n=15) - own.isel(n=1),
+        lambda own: own.cumsum("n").isel(n=slice(9, 15)),
+        lambda own: own.coarsen(n=2).max().isel(n=[7, 22]),
+    ):
+        np.testing.assert_array_equal(then(lazy).compute(), then(whole))
 
 
 YEARLY = "t.resample(time='YS').quantile(0.9)"

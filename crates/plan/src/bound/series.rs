@@ -3,7 +3,10 @@
 use std::rc::Rc;
 
 use gridshift_grid::InvalidRequest;
-use gridshift_reduce::{SeriesFunction::Rolling, Window};
+use gridshift_reduce::{
+    SeriesFunction::{Bfill, Cumsum, Ffill, Rolling},
+    Window,
+};
 
 use super::{
     array::{Array, check_dim},
@@ -21,7 +24,11 @@ impl NodeKind {
     pub(super) fn reach_along(&self, place: usize) -> Option<Window> {
         let Self::Series { axis, function, across, .. } = self else { return None };
         if *axis == place {
-            return function.reach();
+            return match function {
+                Cumsum | Ffill => Some(Window { before: u64::MAX, after: 0 }),
+                Bfill => Some(Window { before: 0, after: u64::MAX }),
+                _ => function.reach(),
+            };
         }
         Some(
             across.iter().find(|(at, _)| *at == place).map(|(_, reach)| *reach).unwrap_or_default(),
