@@ -9,7 +9,7 @@ import pytest
 
 from support import chunk_hashes, gridshift
 from support.data.archives import chunk_path, synthetic, weather, write
-from support.faults import Held
+from support.faults import Held, preloading
 
 SOURCE, MEAN = synthetic("2019", "4x4"), ("--var=t2m", "--reduce=mean")
 
@@ -104,3 +104,14 @@ def test_no_netcdf_is_written_under_the_local_lock_of_another_machine(
         lock.unlink()
     gridshift(*request)
     assert os.listdir(share) == ["out.nc"]
+
+
+@pytest.mark.parametrize("folder", ["share", "local"])
+def test_a_file_on_a_file_server_settles_a_minute_later(new_cluster, share, tmp_path, folder):
+    """The server's own memory maps can change it for that long under one timestamp."""
+    (table := tmp_path / "mounts").write_text(f"host:/x {share} nfs4 rw 0 0\n")
+    env = preloading(tmp_path, "mount_table") | {"MOUNT_TABLE": str(table)}
+    cluster = new_cluster(1, "--settle-time=0s", env=env)
+    source = write(weather(), tmp_path / folder / "in", {})
+    cluster.run(source, tmp_path / "out", *MEAN)
+    assert bool(cluster.events("recent_inputs_checked")) == (folder == "share")

@@ -2,6 +2,7 @@
 
 import contextlib
 import tempfile
+import time
 from email.utils import formatdate
 from pathlib import Path
 
@@ -19,6 +20,7 @@ from support.servers.clouds import WebServer, files_in
 pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata")
 
 YEARLY_MAX = ("--by=year", "--reduce=max")
+DAY = 24 * 60 * 60
 
 
 def two_years(path, **encoding):
@@ -147,3 +149,37 @@ def test_a_chunk_that_is_replaced_within_its_last_modified_second(new_cluster, t
         for value in (2, 3):
             chunk_path(source, 0).write_bytes(np.float32(value).tobytes())
             assert mean(cluster, f"{server.origin}/in", tmp_path / f"out{value}") == value
+
+
+def means_after_two_edits_under_one_stamp(cluster, home, stamped_ago, clock_lag):
+    """The source is on a web server whose clock is late by `clock_lag`. Times are in seconds."""
+    source, stamp = one_value(home / "in"), formatdate(time.time() - stamped_ago, usegmt=True)
+    zarr.consolidate_metadata(source)
+
+    def by_time(request):
+        status, headers, body = files_in(home)(request)
+        headers.pop("ETag", None)
+        date = formatdate(time.time() - clock_lag, usegmt=True)
+        return status, headers | {"Last-Modified": stamp, "Date": date}, body
+
+    with WebServer(by_time) as server:
+        for value in (2, 3):
+            chunk_path(source, 0).write_bytes(np.float32(value).tobytes())
+            yield mean(cluster, f"{server.origin}/in", home / f"out{value}")
+
+
+def test_a_web_servers_objects_are_recent_by_its_own_clock(new_cluster, tmp_path):
+    cluster = new_cluster(2, "--cache=1GiB", "--local-cache=16MiB", "--settle-time=1h")
+    assert [*means_after_two_edits_under_one_stamp(cluster, tmp_path, DAY, DAY)] == [2, 3]
+
+
+def test_an_object_at_rest_on_a_late_web_server_is_not_read_again(new_cluster, tmp_path):
+    cluster = new_cluster(1, "--cache=1GiB", "--settle-time=1h")
+    next(means_after_two_edits_under_one_stamp(cluster, tmp_path, 2 * DAY, DAY))
+    assert not cluster.events("recent_inputs_checked")
+
+
+@pytest.mark.xfail(reason="nothing shows the clock of a file server", raises=AssertionError)
+def test_a_chunk_that_a_late_file_server_has_just_stamped(new_cluster, tmp_path):
+    cluster = new_cluster(1, "--cache=1GiB", "--settle-time=1h")
+    assert [*means_after_two_edits_under_one_stamp(cluster, tmp_path, DAY, 0)] == [2, 3]

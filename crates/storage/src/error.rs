@@ -4,7 +4,11 @@ use std::io::{self, ErrorKind};
 
 use gridshift_failure::{Failure, FailureKind};
 
-use crate::{Location, panics::Panic, remote::Unservable};
+use crate::{
+    Location,
+    panics::Panic,
+    remote::{Unservable, WrongRegion},
+};
 
 /// The result of an operation on a store.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -355,6 +359,7 @@ impl StoreErrorKind {
             E::NotFound { .. } | E::InvalidPath { .. } => Self::BadPath,
             E::NotSupported { .. } | E::NotImplemented { .. } => Self::Unsupported,
             _ if cause_of::<Unservable>(error).is_some() => Self::Unsupported,
+            _ if cause_of::<WrongRegion>(error).is_some() => Self::BadPath,
             // `object_store` gives a failed listing no error variant of its own.
             E::Generic { source, .. }
                 if has_code(source, &["NoSuchBucket", "ContainerNotFound"]) =>

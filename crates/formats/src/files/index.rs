@@ -98,7 +98,8 @@ pub(crate) async fn index_files<I: Indexer>(
 ) -> Result<Vec<I::File>> {
     let round = Arc::new(Round::new(query.indexes_in_rounds));
     let settle_time = query.settle_time.max(MIN_SETTLE_TIME);
-    let settled = objects.clone().with_recent_files(RecentSince::ago(settle_time));
+    let margin = RecentSince::margin_for([&objects.address("")]);
+    let settled = objects.clone().with_recent_files(RecentSince::ago(settle_time + margin));
     let mut shards = vec![Vec::new(); SHARDS];
     for (at, (key, version)) in keys.iter().zip(settled.versions(keys.to_vec()).await?).enumerate()
     {

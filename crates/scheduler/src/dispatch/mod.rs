@@ -425,7 +425,9 @@ impl DispatchRound<'_> {
             traced_for: record.submission.trace.then(|| record.user.clone()),
             reuse,
             sizing,
-            recent_since: RecentSince::ago(self.dispatcher.settle_time),
+            recent_since: RecentSince::ago(
+                self.dispatcher.settle_time.saturating_add(self.job(next).plan().settle_margin),
+            ),
             local_cache: local_cache.map(Into::into),
             resumed_order: None,
             is_access_confirmed: false,

@@ -1,6 +1,6 @@
 //! A request that is bound to its source: where a job's sub-shuffles and its estimate come from.
 
-use std::{collections::BTreeSet, ops::Deref, sync::OnceLock};
+use std::{collections::BTreeSet, ops::Deref, sync::OnceLock, time::Duration};
 
 use gridshift_formats::{Catalog, InputSearch, Result, SourceArray};
 use gridshift_grid::Region;
@@ -9,10 +9,12 @@ use gridshift_plan::{
     AbsentChunks, LogicalPlan, Origin, PhysicalPlan, PipelineInput, Stage, SubShuffle,
 };
 use gridshift_shuffle::{StageArrays, Task, TaskPlan, Upstream};
-use gridshift_storage::{Claim, Location, StoreId, StoreProvider};
+use gridshift_storage::{Claim, Location, RecentSince, StoreId, StoreProvider};
 
 /// Covers the encoded plan in a job's record. A job with another version fails.
-pub const PLAN_FORMAT: u32 = 34;
+pub const PLAN_FORMAT: u32 = 35;
+/// An encoded plan begins with the version of its format, and the seconds of its settle margin.
+const HEADER_BYTES: usize = size_of::<u32>() + size_of::<u64>();
 
 /// The coordinator's memory for any open job (journal 025).
 const JOB_BYTES: u64 = 12 << 10;
@@ -23,7 +25,7 @@ const SUB_SHUFFLE_BYTES: u64 = 64;
 /// A plan in memory is at most this many times as large as its encoding.
 const DECODED_SIZE_FACTOR: u64 = 4;
 
-/// What an encoded plan holds, after the version of its format.
+/// What an encoded plan holds, after its header.
 pub type StoredPlan = (PhysicalPlan, Vec<StageArrays>);
 
 /// A job's plan and its source arrays. Nothing in it grows with the number of chunks.
@@ -33,6 +35,8 @@ pub struct JobPlan {
     pub memory_bytes: u64,
     /// The store that holds the source. `None` if the source is computed.
     pub store: Option<StoreId>,
+    /// What is added to the settle time of the source's files, since other machines stamp them.
+    pub settle_margin: Duration,
     /// What the tasks that recheck earlier stages share.
     upstream: OnceLock<Upstream>,
     /// Where the plan's intermediate outputs lie, once the job has claimed its DEST.
@@ -98,6 +102,7 @@ impl JobPlan {
             tasks,
             memory_bytes,
             store,
+            settle_margin: Duration::ZERO,
             upstream: OnceLock::new(),
             claimed: OnceLock::new(),
             inputs: InputSearch::default(),
@@ -123,6 +128,14 @@ impl JobPlan {
         let arrays = self.tasks.arrays.iter_mut().flatten().flatten();
         arrays.for_each(|array| array.find_attachments_in(folder));
         self
+    }
+
+    /// The same plan, with the margin that its sources need. Only the process that has read their
+    /// metadata for this one job can do this.
+    #[must_use]
+    pub fn with_settle_margin(self) -> Self {
+        let sources = self.arrays.iter().flatten().flatten().map(|array| array.location());
+        Self { settle_margin: RecentSince::margin_for(sources), ..self }
     }
 
     /// The stages, without their arrays.
@@ -184,22 +197,23 @@ impl JobPlan {
 
     /// The plan as it is stored, with the version of its format.
     pub fn encode(&self) -> Vec<u8> {
-        let version = PLAN_FORMAT.to_le_bytes().to_vec();
-        postcard::to_extend(&(&self.physical, &self.arrays), version).expect("plans are plain data")
+        let header = [&PLAN_FORMAT.to_le_bytes()[..], &self.settle_margin.as_secs().to_le_bytes()];
+        postcard::to_extend(&(&self.physical, &self.arrays), header.concat())
+            .expect("plans are plain data")
     }
 
     /// The least memory that a plan takes which [`Self::encode`] made into these `bytes`.
     pub fn min_memory_bytes(bytes: &[u8]) -> u64 {
-        JOB_BYTES
-            + DECODED_SIZE_FACTOR * bytes.len().saturating_sub(size_of_val(&PLAN_FORMAT)) as u64
+        JOB_BYTES + DECODED_SIZE_FACTOR * bytes.len().saturating_sub(HEADER_BYTES) as u64
     }
 
     /// Opens a plan that [`Self::encode`] made. `None` if `bytes` are no such plan.
     pub fn decode(bytes: &[u8], stores: &dyn StoreProvider) -> Option<Result<Self>> {
-        let encoded = bytes.strip_prefix(&PLAN_FORMAT.to_le_bytes());
-        let decoded: Option<StoredPlan> =
-            encoded.and_then(|bytes| postcard::from_bytes(bytes).ok());
-        decoded.map(|(plan, arrays)| Self::open(plan, arrays, stores))
+        let (margin_s, rest) =
+            bytes.strip_prefix(&PLAN_FORMAT.to_le_bytes())?.split_first_chunk()?;
+        let settle_margin = Duration::from_secs(u64::from_le_bytes(*margin_s));
+        let (plan, arrays): StoredPlan = postcard::from_bytes(rest).ok()?;
+        Some(Self::open(plan, arrays, stores).map(|plan| Self { settle_margin, ..plan }))
     }
 
     pub(crate) fn task(&self, sub_shuffle: SubShuffle) -> Task {

@@ -31,6 +31,13 @@ pub fn has_local_locks(path: &Path) -> bool {
     })
 }
 
+/// Whether `path` is on a network file system.
+pub(crate) fn is_on_file_server(path: &Path) -> bool {
+    is_mounted(path, |kind, _| {
+        ["nfs", "nfs4", "cifs", "smb3", "lustre", "gpfs", "beegfs", "ceph"].contains(&kind)
+    })
+}
+
 fn caches_absent_names(kind: &str, options: &[&str]) -> bool {
     let is_safe = |option: &&str| {
         matches!(*option, "lookupcache=pos" | "lookupcache=none" | "noac" | "acdirmax=0")

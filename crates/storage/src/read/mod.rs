@@ -8,6 +8,7 @@ pub(crate) mod download;
 pub(crate) mod list;
 pub(crate) mod recent;
 mod revalidate;
+pub(crate) mod server_clock;
 mod stamp;
 pub(crate) mod start;
 pub(crate) mod version;

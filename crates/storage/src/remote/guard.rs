@@ -4,7 +4,13 @@
 //! `object_store` has seen the URL, and lets no part of a response into an error but its code.
 //! Servers quote requests in their error pages, signatures and session tokens included.
 
-use std::{collections::BTreeMap, error::Error, fmt, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    error::Error,
+    fmt,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -20,11 +26,16 @@ use rand::seq::SliceRandom;
 use reqwest::{Url, dns, redirect};
 
 use super::{
-    Service, options::Options, regions, trickle::unless_trickling, uploads::MIN_WINDOWED_BYTES,
+    Service,
+    options::Options,
+    regions::{self, SignedRegion},
+    trickle::unless_trickling,
+    uploads::MIN_WINDOWED_BYTES,
     variant,
 };
 use crate::{
     Location, Sha256, StoreWatch,
+    read::server_clock::note_clock_of_server,
     retry::{Patience, unless_silent},
 };
 
@@ -271,18 +282,26 @@ impl GuardedClient {
     async fn read(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let first = Url::parse(&request.uri().to_string());
         let first = first.map_err(|_| unservable("the URL is invalid"))?;
-        let mut url = first.clone();
+        let (mut url, signed, mut moved) = (first.clone(), SignedRegion::of(&request), Ok(()));
         for redirects in 0..MAX_REDIRECTS {
             let mut sent = request.clone();
             if self.rules.service == Service::Web || redirects > 0 {
                 self.rules.address(&mut sent, url.clone())?;
             }
+            let sent_at = SystemTime::now();
             let response = self.send(sent).await?;
+            if self.rules.service == Service::Web || !response.headers().contains_key(header::ETAG)
+            {
+                note_clock_of_server(sent_at, response.headers());
+            }
             let regional = regions::at_regional_host(&url, &response);
             let regional = regional.filter(|_| self.rules.service == Service::S3);
             let Some(next) = regional.or(self.rules.redirect([&first, &url], &response)?) else {
-                return Ok(response);
+                // A private bucket denies the request that has lost its signature on the way.
+                return if response.status() == StatusCode::FORBIDDEN { moved } else { Ok(()) }
+                    .map(|()| response);
             };
+            moved = moved.and(signed.check(response.status(), response.headers(), None));
             // No credential goes along. A bucket's signature holds for one URL anyway.
             let range = request.headers_mut().remove(header::RANGE);
             *request.headers_mut() =
@@ -297,8 +316,10 @@ impl GuardedClient {
     async fn read_from_bucket(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let is_head_with_token = request.method() == Method::HEAD
             && request.headers().contains_key("x-amz-security-token");
+        let signed = SignedRegion::of(&request);
         let mut response = self.read(request).await?;
         if is_head_with_token && response.status() == StatusCode::BAD_REQUEST {
+            signed.check(response.status(), response.headers(), None)?;
             *response.body_mut() = String::from("<Code>ExpiredToken</Code>").into();
         }
         Ok(response)
@@ -379,6 +400,7 @@ impl HttpService for GuardedClient {
         // A POST can be as large, but its response may be too: a bulk delete lists all its keys.
         let is_upload = request.method() == Method::PUT
             && request.body().content_length() >= MIN_WINDOWED_BYTES;
+        let signed = SignedRegion::of(&request);
         let response = match (self.rules.service, is_read) {
             (Service::Web, true) => self.read_from_web(request).await?,
             (Service::Web, false) => return Err(unservable("a web server cannot list or write")),
@@ -393,13 +415,17 @@ impl HttpService for GuardedClient {
                 Err(unservable("the server sends an invalid Content-Range"))
             }
             status if status.is_success() => Ok(response),
-            _ => Ok(with_error_code_only(response).await),
+            _ => with_error_code_only(response, &signed).await,
         }
     }
 }
 
-/// `response`, whose body has only the `<Code>` that S3, GCS and Azure all send.
-async fn with_error_code_only(response: HttpResponse) -> HttpResponse {
+/// `response`, whose body has only the `<Code>` that S3, GCS and Azure all send. It is an error if
+/// the request was `signed` for the wrong region.
+async fn with_error_code_only(
+    response: HttpResponse,
+    signed: &SignedRegion,
+) -> Result<HttpResponse, HttpError> {
     let (parts, body) = response.into_parts();
     let (mut pieces, mut start) = (body.bytes_stream().fuse(), Vec::new());
     while start.len() < MAX_ERROR_BYTES
@@ -410,8 +436,9 @@ async fn with_error_code_only(response: HttpResponse) -> HttpResponse {
     let start = String::from_utf8_lossy(&start);
     let code = start.split_once("<Code>").and_then(|(_, rest)| rest.split_once("</Code>"));
     let code = code.filter(|(code, _)| code.chars().all(|c| c.is_ascii_alphanumeric()));
+    signed.check(parts.status, &parts.headers, code.map(|(code, _)| code))?;
     let body = code.map(|(code, _)| format!("<Error><Code>{code}</Code></Error>"));
-    HttpResponse::from_parts(parts, body.unwrap_or_default().into())
+    Ok(HttpResponse::from_parts(parts, body.unwrap_or_default().into()))
 }
 
 /// Resolves a host to its addresses in a random order, which spreads connections over a store's

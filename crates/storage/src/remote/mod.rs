@@ -36,6 +36,7 @@ pub(crate) use self::{
     conditional::{CHECKSUM_METADATA, PlainWrites, checksum_attributes},
     guard::Unservable,
     hedging::Hedging,
+    regions::WrongRegion,
     trickle::Trickle,
     window::RequestWindow,
 };

@@ -380,7 +380,7 @@ impl PlanRequest {
         Ok(match also_read {
             AlsoRead::NotAmong(count) => Planning::Compared(count),
             AlsoRead::Known(also_read) => {
-                let plan = plan.encode().into();
+                let plan = plan.with_settle_margin().encode().into();
                 Planning::Done(PlannedJob { plan, metadata, request_hash, also_read }.into())
             }
         })
