@@ -1410,6 +1410,11 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [3483](3483-long-steps-on-the-command-line.md) The command line could not regrid a grid with a short coarser part
 - [3484](3484-padding-in-chunks-of-one-element.md) Points of a padded array needed far more memory than was planned
 - [3485](3485-further-finds-of-the-random-programs.md) Further finds of the random programs
+- [3520](3520-the-clock-of-a-sources-server.md) A source's server stamped its files by another clock
+- [3521](3521-a-large-series-missed-a-correction.md) A series of a large input missed a correction, and refused an equal baseline
+- [3522](3522-a-bucket-in-another-region.md) A bucket in another region was called unreachable, or closed
+- [3523](3523-c-code-read-users-records.md) C code decompressed users' Icechunk records in the coordinator
+- [3524](3524-reading-beyond-a-selection.md) A selection after `cumsum` or a fill read the whole dimension
 - [3560](3560-a-kept-pass-outlived-its-group.md) A kept pass outlived its holder's membership of a group
 - [3561](3561-a-group-was-killed-after-its-leader-was-reaped.md) A process group was killed after its leader had been reaped
 - [3562](3562-the-healthy-job-kept-nothing.md) The healthy job of a test kept nothing, and survived by chance

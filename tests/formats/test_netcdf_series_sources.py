@@ -7,10 +7,14 @@ import numpy as np
 import pandas as pd
 import pytest
 import xarray as xr
+import zarr
 
 import gridshift
 import support
-from support.data.archives import weather, write
+from gridshift.netcdf import trailer
+from gridshift.netcdf.series import Origin
+from support import Opens
+from support.data.archives import chunk_path, weather, write
 
 YEARS = weather(1096)
 
@@ -29,10 +33,9 @@ def add(cluster, tmp_path):
     """Writes a result into the series, and says whether it was taken."""
 
     def add(result, **options):
+        options.setdefault("cluster", cluster.location)
         try:
-            return bool(
-                result.to_netcdf(tmp_path / "p_{year}.nc", cluster=cluster.location, **options)
-            )
+            return bool(result.to_netcdf(tmp_path / "p_{year}.nc", **options))
         except gridshift.DestinationInUse:
             return False
 
@@ -238,17 +241,77 @@ def test_of_a_large_input_evenly_spread_chunks_are_compared(store, add):
     assert add(means("2020", 1, time=731, y=10))
 
 
-@pytest.mark.xfail(reason="a large baseline is known only by its tiles", raises=AssertionError)
-def test_an_equal_baseline_of_a_large_input_in_other_tiles_adds_a_year(store, add):
+def large(days, corrected_day=None):
+    """A year of this has 350 MB."""
+    values = np.ones((days, 1, 1))
+    if corrected_day is not None:
+        values[corrected_day] = 2
+    values = np.broadcast_to(values, (days, 300, 400))
+    return xr.Dataset({"t2m": (("time", "y", "x"), values)}, {"time": YEARS.time[:days]})
+
+
+def on_a_cluster_too(reason):
+    sampled = pytest.mark.xfail(reason=reason, raises=AssertionError)
+    return pytest.mark.parametrize(
+        "where", [pytest.param({"cluster": None}, id="local"), pytest.param({}, marks=sampled)]
+    )
+
+
+@on_a_cluster_too("a large baseline is known only by its tiles")
+def test_an_equal_baseline_of_a_large_input_in_other_tiles_adds_a_year(store, add, where):
     def anomalies(day, **chunks):
-        values = np.broadcast_to(1.0, (732, 300, 400))
-        data = xr.Dataset({"t2m": (("time", "y", "x"), values)}, {"time": YEARS.time[:732]})
-        t2m = store("in.zarr", data, **chunks)
+        t2m = store("in.zarr", large(732), **chunks)
         normal = t2m.sel(time="2019").groupby("time.month").mean()
         return t2m.sel(time=[day]).groupby("time.month") - normal
 
-    add(anomalies("2020-01-01", time=17))
-    assert add(anomalies("2021-01-01", time=732, y=10))
+    add(anomalies("2020-01-01", time=17), **where)
+    assert add(anomalies("2021-01-01", time=732, y=10), **where)
+
+
+@on_a_cluster_too("only evenly spread chunks are recorded")
+def test_any_corrected_day_of_a_large_input_is_noticed(store, add, where):
+    add(store("in.zarr", large(366), time=17).sel(time="2019").mean(["y", "x"]), **where)
+    corrected = store("in.zarr", large(366, corrected_day=20), time=17)
+    assert not add(corrected.sel(time="2020").mean(["y", "x"]), **where)
+
+
+@pytest.mark.parametrize(
+    "is_copied",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(reason="not all is read", raises=AssertionError)
+        ),
+    ],
+)
+def test_a_correction_is_noticed_beyond_the_nearest_large_year(tmp_path, store, add, is_copied):
+    def add_means(years):
+        t2m = gridshift.source(tmp_path / "in.zarr").t2m
+        return add(t2m.sel(time=years).mean(["y", "x"]), cluster=None)
+
+    store("in.zarr", large(732).isel(time=slice(330, None)), time=17)
+    add_means(slice("2020"))
+    if is_copied:
+        store("in.zarr", large(732).isel(time=slice(330, None)), time=17)
+    zarr.open_array(tmp_path / "in.zarr/t2m")[20, 1, 2] = 2
+    assert not add_means("2021")
+
+
+def test_chunks_of_large_earlier_years_are_not_read_if_they_are_unchanged(tmp_path, store, add):
+    means = store("in.zarr", large(366), time=5).mean(["y", "x"])
+    assert add(means.sel(time="2019"), cluster=None)
+    with Opens(tmp_path / "in.zarr/t2m/c", once_read=True) as reads:
+        assert add(means.sel(time="2020"), cluster=None)
+    assert set(reads.paths) == {chunk_path(tmp_path / "in.zarr", 73)}
+
+
+@pytest.mark.xfail(reason="a file of 0.7.0 records no values", raises=AssertionError)
+def test_other_data_add_no_year_to_a_series_of_0_7_0(tmp_path, store, add):
+    add(store("in.zarr", YEARS, time=100).sel(time="2019"))
+    # As 0.7.0 did, the last trailer records only the request, its recipes and its baselines.
+    file = tmp_path / "p_2019.nc"
+    trailer.append(file, Origin(*trailer.origin_of(file)[:4]))
+    assert not add(store("in.zarr", YEARS + 10, time=100).sel(time="2020"))
 
 
 def test_joined_members_keep_the_recipe_that_0_7_0_gave_them(tmp_path):

@@ -8,25 +8,33 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
+    sync::Arc,
 };
 
 use gridshift_failure::{Failure, FailureKind};
 use gridshift_grid::{AxisChunks, Dataset, Encoding, Input, Period, Region, Times, index::length};
 use gridshift_plan::{AbsentChunks, PhysicalPlan, split_qualified_name};
 use gridshift_storage::{StoreProvider, Version};
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
+use tempfile::TempDir;
+use tokio::runtime::Handle;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
-    Catalog, Result, SourceArray,
+    Catalog, Result, Source, SourceArray,
     baselines::{baseline_name, hash, write_table},
     cf::decode::masked_value,
     parts::{Indices, TaggedPart, indices_read, time_of},
     read_chunks,
 };
 
-/// The client reads about this much of a variable. Of a larger input it takes evenly spread chunks.
+/// How much of a variable the client reads to compare it, or to record a sample of it.
 const MAX_READ_BYTES: u64 = 256 << 20;
+/// The most that the chunks of all threads take at once, unless one chunk is larger.
+const MAX_HELD_BYTES: u64 = 64 << 20;
+/// Chunks are listed, and handed to the threads, in batches of this many.
+const BATCH_CHUNKS: usize = 1024;
 /// By Hoeffding's inequality, rounding moves a projection further than this many times the root of
 /// its summed squares once in 10^10 days.
 const MAX_ROUNDINGS: f64 = 7.0;
@@ -46,6 +54,9 @@ struct Day {
     date: String,
     /// The first step in seconds since 1970, the seconds to the next, and the number of steps.
     steps: [i64; 3],
+    /// A hash of the versions of the chunks that held the day, and of its place in them (journal 3521).
+    #[serde(default)]
+    versions: u64,
     #[serde(flatten)]
     digest: Digest,
 }
@@ -73,6 +84,15 @@ struct Digest {
 }
 
 impl Digest {
+    fn add(&mut self, other: &Self) {
+        self.count += other.count;
+        self.checksum = self.checksum.wrapping_add(other.checksum);
+        self.packing = self.packing.wrapping_add(other.packing);
+        self.projection += other.projection;
+        self.rounding += other.rounding;
+        self.lacks_chunks |= other.lacks_chunks;
+    }
+
     /// Whether `now` has the same values. `None` if either has none, or the source has lost some.
     fn agrees_with(&self, now: &Self) -> Option<bool> {
         // An absent chunk of integers reads as a number, and a sparse store always lacks some.
@@ -97,10 +117,12 @@ pub struct DigestedInputs {
 }
 
 /// Digests the elements that `plan` reads of each variable with dates. Blocks while it reads them.
+/// Unless it `reads_all`, it takes evenly spread chunks of a large input.
 pub fn digest_inputs(
     stores: &dyn StoreProvider,
     catalog: &dyn Catalog,
     plan: &PhysicalPlan,
+    reads_all: bool,
 ) -> Result<DigestedInputs> {
     let (dataset, mut all) = (catalog.dataset(), DigestedInputs::default());
     let mut known = BTreeMap::new();
@@ -114,9 +136,13 @@ pub fn digest_inputs(
             let key = hash(&(name, &indices));
             if !known.contains_key(&key) {
                 let variable = DatedVariable::new(dataset, name, time);
-                let (mut digests, is_whole) = variable.affordable_days(&indices);
-                let found = read(stores, catalog, variable.parts(&digests), digests.days.len())?;
-                digests.days.iter_mut().zip(&found).for_each(|(day, own)| day.digest = *own);
+                let (mut digests, is_whole) = variable.affordable_days(&indices, reads_all);
+                let (parts, days) = (variable.parts(&digests), digests.days.len());
+                let versions = list_versions(stores, catalog, &parts, days)?;
+                let found = read(stores, catalog, &parts, days)?;
+                for (at, day) in digests.days.iter_mut().enumerate() {
+                    (day.versions, day.digest) = (versions[at], found[at]);
+                }
                 let sum = found.iter().fold(0_u64, |sum, day| sum.wrapping_add(day.checksum));
                 known.insert(key.clone(), is_whole.then_some((name, sum)));
                 all.inputs.push(digests);
@@ -133,39 +159,55 @@ pub fn digest_inputs(
 }
 
 /// The first of the `earlier` digests for which the source now has other values: its number, its variable
-/// and a date. Those that would pass the limit on reads are left out, once their variable has been compared.
-/// Blocks while it reads.
+/// and a date. Blocks while it reads.
+///
+/// If all together take too much reading, it compares only the days whose chunks have other versions now,
+/// and leaves out the digests that follow once a variable has passed the limit on reads.
 pub fn changed_input(
     stores: &dyn StoreProvider,
     catalog: &dyn Catalog,
-    earlier: &[InputDigests],
+    earlier: Vec<InputDigests>,
 ) -> Result<Option<(usize, String, String)>> {
-    let (dataset, mut variables) = (catalog.dataset(), BTreeMap::new());
-    for (number, digests) in earlier.iter().enumerate() {
-        let name = &digests.variable;
-        let Some(time) = time_of(dataset, name) else { continue };
-        let (variable, compared_bytes) =
-            variables.entry(name).or_insert_with(|| (DatedVariable::new(dataset, name, time), 0));
-        let changed = |day: &Day| (number, split_qualified_name(name).1.into(), day.date.clone());
-        if !variable.has_cells(digests) {
-            continue;
-        }
-        if variable.has_only_other_steps(digests) {
+    let dataset = catalog.dataset();
+    let names: BTreeSet<_> = earlier.iter().map(|digests| digests.variable.clone()).collect();
+    let variables: BTreeMap<_, _> = names
+        .iter()
+        .filter_map(|name| Some((name, DatedVariable::new(dataset, name, time_of(dataset, name)?))))
+        .collect();
+    let variable_of = |digests: &InputDigests| {
+        variables.get(&digests.variable).filter(|variable| variable.has_cells(digests))
+    };
+    let sizes =
+        earlier.iter().filter_map(|own| Some(bytes_of(dataset, &variable_of(own)?.parts(own))));
+    let is_large = sizes.fold(0, u64::saturating_add) > MAX_READ_BYTES;
+    let mut compared_bytes = BTreeMap::<_, u64>::new();
+    for (number, mut digests) in earlier.into_iter().enumerate() {
+        let Some(variable) = variable_of(&digests) else { continue };
+        let name = split_qualified_name(variable.name).1;
+        let changed = |day: &Day| (number, name.into(), day.date.clone());
+        if variable.has_only_other_steps(&digests) {
             return Ok(digests.days.first().map(changed));
         }
-        let parts = variable.parts(digests);
-        let bytes = bytes_of(dataset, &parts);
-        if *compared_bytes > 0 && bytes.saturating_add(*compared_bytes) > MAX_READ_BYTES {
+        let compared_bytes = compared_bytes.entry(variable.name).or_default();
+        if *compared_bytes > MAX_READ_BYTES {
             continue;
         }
-        let found = read(stores, catalog, parts, digests.days.len())?;
+        if is_large {
+            let (parts, days) = (variable.parts(&digests), digests.days.len());
+            let mut versions = list_versions(stores, catalog, &parts, days)?.into_iter();
+            digests.days.retain(|day| versions.next() != Some(day.versions));
+        }
+        let parts = variable.parts(&digests);
+        let found = read(stores, catalog, &parts, digests.days.len())?;
         let verdicts = digests.days.iter().zip(&found);
         let verdicts: Vec<_> =
             verdicts.filter_map(|(day, now)| Some((day, day.digest.agrees_with(now)?))).collect();
         if let Some((day, _)) = verdicts.iter().find(|(_, agrees)| !agrees) {
             return Ok(Some(changed(day)));
         }
-        *compared_bytes += if verdicts.is_empty() { 0 } else { bytes };
+        if !verdicts.is_empty() {
+            *compared_bytes = compared_bytes.saturating_add(bytes_of(dataset, &parts));
+        }
     }
     Ok(None)
 }
@@ -226,9 +268,9 @@ impl<'a> DatedVariable<'a> {
             && !digests.days.iter().any(|day| day.seconds().all(|seconds| self.has_step(seconds)))
     }
 
-    /// The days and cells of `indices`, without digests. If those take too much reading, they are the ones
-    /// in evenly spread chunks. Also says whether they are all.
-    fn affordable_days(&self, indices: &Indices) -> (InputDigests, bool) {
+    /// The days and cells of `indices`, without digests. Unless the client `reads_all`, those of a large
+    /// input are the ones in evenly spread chunks. Also says whether they are all.
+    fn affordable_days(&self, indices: &Indices, reads_all: bool) -> (InputDigests, bool) {
         let by_chunk = |(indices, cuts): (&BTreeSet<u64>, &AxisChunks)| {
             let indices = indices.iter().copied().collect::<Vec<_>>();
             let groups = indices.chunk_by(|a, b| cuts.chunk_at(*a) == cuts.chunk_at(*b));
@@ -252,7 +294,10 @@ impl<'a> DatedVariable<'a> {
             };
             let days = self.days_of(groups.iter().enumerate().map(spread).collect());
             let most = counts.iter_mut().max().expect("time is an axis");
-            if *most == 1 || bytes_of(self.dataset, &self.parts(&days)) <= MAX_READ_BYTES {
+            if reads_all
+                || *most == 1
+                || bytes_of(self.dataset, &self.parts(&days)) <= MAX_READ_BYTES
+            {
                 return (days, is_whole);
             }
             (*most, is_whole) = (most.div_ceil(2), false);
@@ -273,7 +318,12 @@ impl<'a> DatedVariable<'a> {
                 {
                     (*distance, *count) = ((seconds - *first) / *count, *count + 1);
                 }
-                _ => days.push(Day { date, steps: [seconds, 0, 1], digest: Digest::default() }),
+                _ => days.push(Day {
+                    date,
+                    steps: [seconds, 0, 1],
+                    versions: 0,
+                    digest: Digest::default(),
+                }),
             }
         }
         let ranges = |indices: &Vec<u64>| {
@@ -350,52 +400,144 @@ fn bytes_of(dataset: &Dataset, parts: &[Part]) -> u64 {
     bytes.fold(0, u64::saturating_add)
 }
 
+/// The chunks of one part, ready to be read.
+struct OpenPart<'a> {
+    array: SourceArray,
+    source: Arc<dyn Source>,
+    encoding: &'a Encoding,
+    slabs: Vec<Vec<Slab>>,
+    outer: Tag,
+    _table_folder: Option<TempDir>,
+}
+
+impl<'a> OpenPart<'a> {
+    fn new(stores: &dyn StoreProvider, catalog: &'a dyn Catalog, part: &Part) -> Result<Self> {
+        let all = Region(part.axes.iter().map(|indices| span_of(indices)).collect());
+        let mut array = catalog.array(part.name);
+        let table_folder = write_table(stores, &mut array, &all)?;
+        Ok(Self {
+            source: array.open(stores, AbsentChunks::Fill)?,
+            array,
+            encoding: &catalog.dataset().variables[part.name].encoding,
+            slabs: slabs_of(catalog.dataset(), part),
+            outer: part.outer.iter().fold(Tag::default(), Tag::plus),
+            _table_folder: table_folder,
+        })
+    }
+
+    /// All chunks, each as its slab along each axis.
+    fn batches(&self) -> impl Iterator<Item = Vec<Vec<&Slab>>> {
+        let counts: Vec<_> = self.slabs.iter().map(Vec::len).collect();
+        let mut chunks = ndarray::indices(counts).into_iter().map(|place| {
+            self.slabs.iter().enumerate().map(|(axis, own)| &own[place[axis]]).collect()
+        });
+        let next = move || Some(chunks.by_ref().take(BATCH_CHUNKS).collect::<Vec<_>>());
+        std::iter::from_fn(next).take_while(|batch| !batch.is_empty())
+    }
+
+    /// How many chunks may be read at once.
+    fn threads(&self) -> usize {
+        let longest = |own: &Vec<Slab>| own.iter().map(|slab| length(&slab.stored)).max();
+        let width = self.encoding.dtype.bytes() as u64;
+        let chunk_bytes = self.slabs.iter().filter_map(longest).fold(width, u64::saturating_mul);
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        ((MAX_HELD_BYTES / chunk_bytes) as usize).clamp(1, cores)
+    }
+
+    /// What the chunk of these `slabs` adds to the digest of each day.
+    fn digest(&self, slabs: &[&Slab]) -> Result<BTreeMap<usize, Digest>> {
+        let wanted = Region(slabs.iter().map(|slab| span_of(&slab.indices)).collect());
+        let input = self.source.narrow(chunk_of(slabs), &wanted);
+        let len = input.region.elements() as usize * self.encoding.dtype.bytes();
+        // Readers write whole elements, so the buffer is aligned for the widest.
+        let mut words = vec![0_u64; len.div_ceil(8)];
+        let bytes = &mut bytemuck::cast_slice_mut(&mut words)[..len];
+        let state = match read_chunks(&*self.source, std::slice::from_ref(&input), bytes, len) {
+            Ok(versions) if versions == [Version::ABSENT] => ChunkState::Absent,
+            Ok(_) => ChunkState::Sound,
+            // A job reports the damage, if it needs this chunk.
+            Err(error) if Failure::from(&error).kind == FailureKind::CorruptInput => {
+                ChunkState::Damaged
+            }
+            Err(error) => return Err(error),
+        };
+        let packing = match &self.array {
+            SourceArray::NetCdf(files) => files.array.packing_of(&input.region),
+            _ => None,
+        };
+        let (values, mut digests) = (Stored::new(self.encoding, packing, state), BTreeMap::new());
+        values.add(bytes, (slabs, &input.region.0), self.outer, &mut digests);
+        Ok(digests)
+    }
+}
+
+fn chunk_of(slabs: &[&Slab]) -> Input {
+    Input {
+        index: slabs.iter().map(|slab| slab.chunk).collect(),
+        region: Region(slabs.iter().map(|slab| slab.stored.clone()).collect()),
+    }
+}
+
 /// The digest of each of the `days` that `parts` are tagged with.
 fn read(
     stores: &dyn StoreProvider,
     catalog: &dyn Catalog,
-    parts: Vec<Part>,
+    parts: &[Part],
     days: usize,
 ) -> Result<Vec<Digest>> {
-    let (dataset, mut digests) = (catalog.dataset(), vec![Digest::default(); days]);
+    let (runtime, mut digests) = (Handle::current(), vec![Digest::default(); days]);
     for part in parts {
-        let (slabs, encoding) = (slabs_of(dataset, &part), &dataset.variables[part.name].encoding);
-        let all = Region(part.axes.iter().map(|indices| span_of(indices)).collect());
-        let mut array = catalog.array(part.name);
-        let _table_folder = write_table(stores, &mut array, &all)?;
-        let source = array.open(stores, AbsentChunks::Fill)?;
-        for place in ndarray::indices(slabs.iter().map(Vec::len).collect::<Vec<_>>()) {
-            let slabs: Vec<_> =
-                slabs.iter().enumerate().map(|(axis, own)| &own[place[axis]]).collect();
-            let chunk = Input {
-                index: slabs.iter().map(|slab| slab.chunk).collect(),
-                region: Region(slabs.iter().map(|slab| slab.stored.clone()).collect()),
-            };
-            let wanted = Region(slabs.iter().map(|slab| span_of(&slab.indices)).collect());
-            let input = source.narrow(chunk, &wanted);
-            let len = input.region.elements() as usize * encoding.dtype.bytes();
-            // Readers write whole elements, so the buffer is aligned for the widest.
-            let mut words = vec![0_u64; len.div_ceil(8)];
-            let bytes = &mut bytemuck::cast_slice_mut(&mut words)[..len];
-            let state = match read_chunks(&*source, std::slice::from_ref(&input), bytes, len) {
-                Ok(versions) if versions == [Version::ABSENT] => ChunkState::Absent,
-                Ok(_) => ChunkState::Sound,
-                // A job reports the damage, if it needs this chunk.
-                Err(error) if Failure::from(&error).kind == FailureKind::CorruptInput => {
-                    ChunkState::Damaged
-                }
-                Err(error) => return Err(error),
-            };
-            let packing = match &array {
-                SourceArray::NetCdf(files) => files.array.packing_of(&input.region),
-                _ => None,
-            };
-            let values = Stored::new(encoding, packing, state);
-            let tag = part.outer.iter().fold(Tag::default(), Tag::plus);
-            values.add(bytes, (&slabs, &input.region.0), tag, &mut digests);
+        let part = OpenPart::new(stores, catalog, part)?;
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(part.threads()).build();
+        let pool = pool.expect("the client can start threads");
+        let digest = |slabs: &Vec<&Slab>| {
+            let _runtime = runtime.enter();
+            part.digest(slabs)
+        };
+        for batch in part.batches() {
+            let found: Result<Vec<_>> = pool.install(|| batch.par_iter().map(digest).collect());
+            // The chunks' order is kept, so the sums of floats do not depend on the threads.
+            found?.iter().flatten().for_each(|(&day, own)| digests[day].add(own));
         }
     }
     Ok(digests)
+}
+
+/// The [`Day::versions`] of each of the `days` that `parts` are tagged with. Reads no chunk.
+fn list_versions(
+    stores: &dyn StoreProvider,
+    catalog: &dyn Catalog,
+    parts: &[Part],
+    days: usize,
+) -> Result<Vec<u64>> {
+    let mut hashes = vec![0_u64; days];
+    for part in parts {
+        let part = OpenPart::new(stores, catalog, part)?;
+        let encoding = xxh3_64_with_seed(hash(part.encoding).as_bytes(), 0);
+        for batch in part.batches() {
+            let inputs: Vec<_> = batch.iter().map(|slabs| chunk_of(slabs)).collect();
+            let versions = Handle::current().block_on(part.source.versions(&inputs))?;
+            for (slabs, version) in batch.iter().zip(versions) {
+                for Tag { place, day } in places_in(slabs, part.outer) {
+                    hashes[day] = hashes[day].wrapping_add(mix(version.0, place ^ encoding));
+                }
+            }
+        }
+    }
+    Ok(hashes)
+}
+
+/// For each day in the chunk of these `slabs`, a hash of where its elements lie in that chunk.
+fn places_in(slabs: &[&Slab], outer: Tag) -> Vec<Tag> {
+    slabs.iter().fold(vec![outer], |tags, slab| {
+        let mut by_day = BTreeMap::<_, u64>::new();
+        for (at, own) in &slab.indices {
+            let sum = by_day.entry(own.day).or_default();
+            *sum = sum.wrapping_add(mix(at - slab.stored.start, own.place));
+        }
+        let own = || by_day.iter().map(|(&day, &place)| Tag { place, day });
+        tags.iter().flat_map(|tag| own().map(|own| tag.plus(&own))).collect()
+    })
 }
 
 fn span_of(indices: &[(u64, Tag)]) -> Range<u64> {
@@ -435,19 +577,29 @@ impl<'a> Stored<'a> {
         bytes: &[u8],
         (slabs, held): (&[&Slab], &[Range<u64>]),
         tag: Tag,
-        to: &mut [Digest],
+        to: &mut BTreeMap<usize, Digest>,
     ) {
         let Some((slab, range)) = slabs.first().zip(held.first()) else {
-            return self.add_value(masked_value(self.encoding, bytes), tag.place, &mut to[tag.day]);
+            return self.add_value(bytes, tag.place, to.entry(tag.day).or_default());
         };
         let stride = bytes.len() / length(range) as usize;
-        for (at, own) in &slab.indices {
-            let inner = &bytes[(at - range.start) as usize * stride..][..stride];
-            self.add(inner, (&slabs[1..], &held[1..]), tag.plus(own), to);
+        let inner = |at: u64| &bytes[(at - range.start) as usize * stride..][..stride];
+        if slabs.len() > 1 {
+            for (at, own) in &slab.indices {
+                self.add(inner(*at), (&slabs[1..], &held[1..]), tag.plus(own), to);
+            }
+            return;
+        }
+        for run in slab.indices.chunk_by(|(_, one), (_, next)| one.day == next.day) {
+            let digest = to.entry(tag.day + run[0].1.day).or_default();
+            for (at, own) in run {
+                self.add_value(inner(*at), tag.plus(own).place, digest);
+            }
         }
     }
 
-    fn add_value(&self, value: f64, place: u64, digest: &mut Digest) {
+    fn add_value(&self, element: &[u8], place: u64, digest: &mut Digest) {
+        let value = masked_value(self.encoding, element);
         digest.lacks_chunks |= self.state != ChunkState::Sound;
         if value.is_nan() || self.state == ChunkState::Damaged {
             return;

@@ -194,6 +194,7 @@ class Computation(Request):
             self._source,
             plan,
             series=series,
+            is_on_cluster=or_default(cluster) is not None,
             shape=lambda stored: self._combine(self._parts(stored), merge_parts),
             overwrite=overwrite,
             memory=options.get("memory"),

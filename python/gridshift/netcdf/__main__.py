@@ -32,6 +32,7 @@ def main() -> None:
         overwrite=request["overwrite"],
         memory=request["memory"],
         series=request["series"],
+        is_on_cluster=request["is_on_cluster"],
     )
     with export:
         plan = json.loads(export.staged_plan)

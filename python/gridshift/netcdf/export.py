@@ -62,6 +62,7 @@ class NetCdfExport:
         overwrite: bool,
         memory: int | str | None,
         series: str | None,
+        is_on_cluster: bool,
     ) -> None:
         """`shape` makes what is written from the groups that the job stores."""
         if "://" in path:
@@ -72,6 +73,8 @@ class NetCdfExport:
 
         self._path, self._source, self._plan = Path(os.path.realpath(path)), source, plan
         self._shape, self._overwrite, self._series = shape, overwrite, series
+        # One client cannot read again what a cluster has read (journal 3521).
+        self._may_sample = is_on_cluster or series is not None
         self._memory_bytes = None if memory is None else parse_bytes(memory)
         self._is_pattern, self._origin = is_pattern(self._path.name), UNKNOWN
         self._exits, self._has_run = contextlib.ExitStack(), False
@@ -148,7 +151,7 @@ class NetCdfExport:
 
     def _record_inputs(self, parts: Mapping[Path, xr.Dataset]) -> dict[Path, Origin]:
         """The origin of each file, with digests of what the source has in that file's period."""
-        inputs, bases = digests_of(self._source, self._plan)
+        inputs, bases = digests_of(self._source, self._plan, self._may_sample)
         self._origin = self._origin._replace(bases=bases)
         first_dates = {file: labels.dates_of(part).min() for file, part in parts.items()}
         starts = {

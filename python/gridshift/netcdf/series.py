@@ -100,9 +100,10 @@ def origin_of(
     return Origin(_hash(source, plan), recipes, series, baselines, facts)
 
 
-def digests_of(source: str, plan: str) -> tuple[list[Digests], dict[str, str]]:
+def digests_of(source: str, plan: str, may_sample: bool) -> tuple[list[Digests], dict[str, str]]:
     """The digests of what `plan` reads of `source` along time, and its `Origin.bases`."""
-    found = engine.call("schema", source, "--digests", plan=plan)
+    flags = engine.flags({"digests": True, "sample": may_sample})
+    found = engine.call("schema", source, *flags, plan=plan)
     return found["inputs"], found["baselines"]
 
 

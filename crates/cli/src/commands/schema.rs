@@ -23,6 +23,7 @@ use crate::{
 };
 
 #[derive(Args)]
+#[expect(clippy::struct_excessive_bools, reason = "they are flags")]
 pub struct SchemaCommand {
     source: Location,
     /// List the local files that the request reads, and nothing else
@@ -34,6 +35,9 @@ pub struct SchemaCommand {
     /// List digests of the values that the request reads along time, and nothing else
     #[arg(long, conflicts_with_all = ["files", "recipes"])]
     digests: bool,
+    /// Digest only evenly spread chunks of a large input
+    #[arg(long, requires = "digests")]
+    sample: bool,
     /// Name only the first of the earlier digests in this file for which the source has other values
     #[arg(long, value_name = "FILE", conflicts_with_all = ["files", "recipes", "digests"])]
     compare: Option<PathBuf>,
@@ -52,10 +56,10 @@ impl SchemaCommand {
         // A chunk may be larger than the limit on metadata.
         let reading = tokio::task::spawn_blocking(move || -> Result<_> {
             let Some(file) = self.compare else {
-                return Ok(json!(digest_inputs(&OsStores, &*catalog, &plan)?));
+                return Ok(json!(digest_inputs(&OsStores, &*catalog, &plan, !self.sample)?));
             };
             let earlier: Vec<InputDigests> = serde_json::from_slice(&std::fs::read(file)?)?;
-            Ok(json!({ "changed": changed_input(&OsStores, &*catalog, &earlier)? }))
+            Ok(json!({ "changed": changed_input(&OsStores, &*catalog, earlier)? }))
         });
         let answer = metadata_limit::unless_stalled(&source, output, reading).await??;
         output.answer(&answer, &answer);

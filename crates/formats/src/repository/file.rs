@@ -1,8 +1,7 @@
 //! Icechunk's metadata files: a header, and a compressed flatbuffer.
 
 mod decoded_size;
-
-use std::io::Read;
+mod frames;
 
 use bytes::Bytes;
 use flatbuffers::{VerifierOptions, root_with_opts};
@@ -16,6 +15,7 @@ use icechunk_format::{
     },
 };
 
+pub(super) use self::frames::decompress;
 use super::Repository;
 
 pub(super) const VERSION: SpecVersionBin = SpecVersionBin::V2;
@@ -43,14 +43,6 @@ pub(super) fn in_other_bytes(file: &[u8]) -> Bytes {
     );
     let writer = &writer.as_bytes()[..ICECHUNK_IMPL_NAME_LEN];
     [&file[..start], writer, &file[start + writer.len()..]].concat().into()
-}
-
-/// The contents of a zstd `frame`, if they take less than `max_bytes`.
-pub(super) fn decompress(frame: &[u8], max_bytes: u64) -> Result<Vec<u8>, String> {
-    let (decoder, mut contents) = (zstd::Decoder::new(frame), Vec::new());
-    let read = decoder.and_then(|decoder| decoder.take(max_bytes).read_to_end(&mut contents));
-    let is_whole = (read.map_err(|error| error.to_string())? as u64) < max_bytes;
-    if is_whole { Ok(contents) } else { Err("it is too large".into()) }
 }
 
 /// The flatbuffer in `file`, unless it takes more than `max_bytes` with each shared part repeated.

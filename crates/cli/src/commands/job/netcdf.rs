@@ -70,6 +70,7 @@ impl NetCdfWriter {
         overwrite: bool,
         series: Option<&str>,
         memory: Option<ByteSize>,
+        is_on_cluster: bool,
     ) -> Result<(Self, Staging)> {
         let mut child = Command::new(interpreter())
             .args(["-P", "-m", "gridshift.netcdf"])
@@ -85,7 +86,7 @@ impl NetCdfWriter {
         let memory = memory.map(|size| size.0);
         let request = json!({
             "source": source, "dest": dest, "plan": plan, "overwrite": overwrite,
-            "series": series, "memory": memory
+            "series": series, "memory": memory, "is_on_cluster": is_on_cluster
         });
         match writer.ask(&request.to_string()).await? {
             Some(Reply::Staging(staging)) => Ok((writer, staging)),

@@ -260,7 +260,15 @@ impl Runner {
         }
         let Submission { source, dest, request, .. } = &submission;
         let (series, memory) = (args.series.as_deref(), args.node.memory);
-        let writer = NetCdfWriter::begin(source, dest, request, args.overwrite, series, memory);
+        let writer = NetCdfWriter::begin(
+            source,
+            dest,
+            request,
+            args.overwrite,
+            series,
+            memory,
+            args.cluster.is_some(),
+        );
         let ((writer, staging), dest) = (unless_stopped(stop, writer).await?, dest.to_string());
         let staged = Submission { dest: staging.folder, request: staging.plan, ..submission };
         let mut status =
