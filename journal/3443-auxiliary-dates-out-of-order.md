@@ -6,7 +6,7 @@
 
 **Cause.** [3014](3014-auxiliary-labels.md) spared whatever might be a table of reports.
 
-**Fix.** If one coordinate along the dimension holds sorted dates, an element is known by all those coordinates together, and may not be stored twice. An append is also refused if each of them is strictly sorted, and would no longer be. So a name, a run's start or a number that goes on tells apart elements with one date. CF's `featureType="point"` says that there are no steps, and settles the rest.
+**Fix.** If one coordinate along the dimension holds sorted dates, an element is known by all those coordinates together, and may not be stored twice. An append is also refused if each of them is strictly sorted, and would no longer be. So a name, a run's start, a lead or a number that goes on tells apart elements with one date. CF's `featureType="point"` says that there are no steps, and settles the rest.
 
 **Cost.** Late reports, or members with one date, need that attribute if their dates are all that labels them.
 

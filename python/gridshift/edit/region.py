@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from typing import Any, Literal, get_args
 
 import numpy as np
+import pandas as pd  # type: ignore[import-untyped]
 import xarray as xr
 
 from gridshift.edit.coding import comparable
@@ -108,21 +109,23 @@ def _check_dates_are_new(dim: Hashable, new: xr.Dataset, old: xr.Dataset) -> Non
     is_table = "point" in (str(own.attrs.get("featureType")).lower() for own in (new, old))
     if is_table or any(name not in new.coords or new[name].dims != (dim,) for name in along):
         return
+    if not any(_holds_dates(old.variables[name]) for name in along):
+        return
     pairs = (comparable(new.variables[name], old.variables[name]) for name in along)
     labels = [[own.to_index() for own in pair] for pair in pairs]
     are_dates = [hasattr(stored, "year") and _is_sorted(stored) for _, stored in labels]
-    if not (any(are_dates) and old.sizes[dim]):
+    if not any(are_dates):
         return
     name, (dates, stored_dates) = along[are_dates.index(True)], labels[are_dates.index(True)]
-    added, stored = (list(zip(*side, strict=True)) for side in zip(*labels, strict=True))
-    if len(set(added)) < len(added) or len(known := set(stored)) < len(stored):
+    added, stored = (pd.MultiIndex.from_arrays(side) for side in zip(*labels, strict=True))
+    if not (added.is_unique and stored.is_unique):
         return
     advice = (
         "\n  Select what comes after the store's last, or rewrite steps with region. If these are "
         'no steps of time, say so with assign_attrs(featureType="point") on the Dataset.'
     )
-    for date in (date for date, step in zip(dates, added, strict=True) if step in known):
-        raise RequestRefused(f"appending would repeat the label {name}={date}{advice}")
+    if len(repeats := dates[added.isin(stored)]):
+        raise RequestRefused(f"appending would repeat the label {name}={repeats[0]}{advice}")
     if all(_breaks_order(*pair) for pair in labels):
         raise RequestRefused(
             f"appending would leave {name} out of order: the store ends at {stored_dates[-1]}, and "
@@ -130,9 +133,16 @@ def _check_dates_are_new(dim: Hashable, new: xr.Dataset, old: xr.Dataset) -> Non
         )
 
 
+def _holds_dates(labels: xr.Variable) -> bool:
+    return bool(labels.size) and hasattr(labels[:1].to_base_variable().to_index(), "year")
+
+
 def _breaks_order(added: Any, stored: Any) -> bool:
     """Whether `stored` is strictly sorted, and would not be with `added`. Text has no order."""
     if isinstance(stored[0], str | bytes) or not (stored.is_unique and _is_sorted(stored)):
+        return False
+    # A number that comes again with another date is no step's own, as a forecast's lead is not.
+    if not hasattr(stored, "year") and added.isin(stored).any():
         return False
     joined = stored.append(added).dropna()
     if len(stored) == 1 and hasattr(stored, "year"):  # Time runs forward.

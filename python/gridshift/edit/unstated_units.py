@@ -8,14 +8,16 @@ from __future__ import annotations
 
 import itertools
 import json
+import re
 from collections.abc import Collection, Iterator
 
 import numpy as np
 
-from gridshift.edit.history import call_ids_in
 from gridshift.edit.opened import Opened
 from gridshift.edit.placement import Placement
 from gridshift.errors import GridshiftError, RequestRefused
+
+_OF_AN_EDIT = re.compile(r"\((edit|gave up) \w+ of ")
 
 
 def check_units_are_known(
@@ -28,7 +30,8 @@ def check_units_are_known(
             continue
         # Lines before the last one that is no edit's may be those of the store's source.
         lines = reversed(str(old.stored.attrs.get("history")).splitlines())
-        noted = [own for own in itertools.takewhile(call_ids_in, lines) if _note(name) in own]
+        of_edits = itertools.takewhile(_OF_AN_EDIT.search, lines)
+        noted = [line for line in of_edits if _note(name) in line]
         if not (_note(name, units) in noted[0] if noted else _is_blank(name, old)):
             raise RequestRefused(
                 f"{name} is in {units!r}, and in the store it has no units, so the values there "
