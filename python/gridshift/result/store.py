@@ -9,6 +9,7 @@ import json
 import math
 import re
 import struct
+import time
 import uuid
 import warnings
 from collections import defaultdict
@@ -27,7 +28,7 @@ from zarr.core.sync import collect_aiterator
 from zarr.storage import MemoryStore, StorePath
 
 from gridshift import engine
-from gridshift.errors import DestinationInUse, IncompleteResult, ResultReplaced
+from gridshift.errors import DestinationInUse, IncompleteResult, ResultReplaced, StoreFailed
 from gridshift.result.concat import ConcatArray, ConcatPart, Presence, Readable
 from gridshift.result.dates import CFTIME_FILL, CftimeDates
 from gridshift.result.documents import nodes_of
@@ -46,6 +47,7 @@ DATE_KEYS = (CFTIME_FILL, "units", "calendar")
 """The attributes that say how such dates are stored."""
 _CLAIM = "__gridshift/claim.json"
 """The record that tells a result from any other that has been at its location."""
+_OPENING_RETRY_S = 15
 Stored = str | Store | Mapping[str, bytes]
 """A result's location, its store, or its objects by their keys."""
 
@@ -96,7 +98,27 @@ def intermediate_checksums(location: str) -> dict[int, list[int]]:
 
 
 def opened_for(job: str, location: str, opening: Callable[[str | SnapshotStore], Any]) -> Any:
-    """What `opening` makes of `location`, if that still holds the result that `job` committed."""
+    """What `opening` makes of `location`, if that still holds the result that `job` committed.
+
+    obstore does not ask again for an answer that is cut short, and soon gives up on errors.
+    """
+    import obstore.exceptions
+
+    deadline = time.monotonic() + _OPENING_RETRY_S
+    while True:
+        try:
+            return _opened_once_for(job, location, opening)
+        except obstore.exceptions.BaseError as error:
+            if time.monotonic() > deadline:
+                raise StoreFailed(
+                    f"job {job} has written all of {location}, which could not be opened "
+                    f"afterwards ({str(error).splitlines()[0]})\n"
+                    "  gridshift.open reads it once the store is back."
+                ) from error
+            time.sleep(1)
+
+
+def _opened_once_for(job: str, location: str, opening: Callable[[str | SnapshotStore], Any]) -> Any:
     try:
         return opening(pinned(location, job))
     finally:
