@@ -8,7 +8,12 @@
 | 700062 | `sel(method="nearest")` refused text that is among the labels. | An equal label is the nearest. | `test_the_nearest_text_is_an_equal_one` |
 | 700163 | `to_netcdf` of variables with different times before 1582 ended in a `TypeError`. | Beside NaN, xarray decoded the padded bounds as NaT, so they were not known as cftime's. They are now decoded without the padding. | `test_a_netcdf_file_joins_periods_and_steps_before_1582` |
 
-## Changes to the programs
+The programs now open only sources with steps of 700 hours with `time_overlaps="allow"`. Their draws and their excuses are as they were.
 
-- Only sources with steps of 700 hours are opened with `time_overlaps="allow"`.
-- Seed 700068 expected `regrid` to know the bounds of `lat` after a line was fitted along `lat`. The reference says that a reduced dimension loses its bounds, and `polyval` takes its labels from a coordinate of xarray, which has none. So a fit along `lat` or `lon` now counts among the steps that make new labels, after which no `regrid` is drawn.
+## Differences that the reference lists, and the programs do not know
+
+| Seeds | |
+|---|---|
+| 700068 | After a line was fitted along `lat`, `regrid` has no bounds of `lat`, since a reduced dimension loses them. |
+| 701293 | The order of a Dataset's dimensions after `broadcast_like`, as in [3084](3084-two-seeds-examined.md). |
+| 701212, 701341 | A sum of unsigned integers is int64 in further arithmetic. The values are equal. This is newly listed: with NumPy's type, a negative difference of two sums would fail the job. |

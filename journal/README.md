@@ -1411,6 +1411,8 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [3483](3483-long-steps-on-the-command-line.md) The command line could not regrid a grid with a short coarser part
 - [3484](3484-padding-in-chunks-of-one-element.md) Points of a padded array needed far more memory than was planned
 - [3485](3485-further-finds-of-the-random-programs.md) Further finds of the random programs
+- [3486](3486-replicates-of-a-random-function.md) All replicates of a random function were the same
+- [3487](3487-assigned-times-beside-auxiliary-ones.md) WRF with assigned times was refused as changed
 - [3520](3520-the-clock-of-a-sources-server.md) A source's server stamped its files by another clock
 - [3521](3521-a-large-series-missed-a-correction.md) A series of a large input missed a correction, and refused an equal baseline
 - [3522](3522-a-bucket-in-another-region.md) A bucket in another region was called unreachable, or closed

@@ -460,3 +460,18 @@ def test_a_netcdf_file_joins_periods_and_steps_before_1582(tmp_path):
     both = gridshift.Dataset({"weekly": x.resample(time="7D").max(), "x": x})
     both.to_netcdf(tmp_path / "out.nc")
     xr.testing.assert_equal(xr.load_dataset(tmp_path / "out.nc")[[*both]], both.compute())
+
+
+@pytest.mark.parametrize(
+    "code",
+    ["x.sel(Time='2020-06-02')", "x.resample(Time='D').max()", "x.groupby('Time.hour').max()"],
+)
+def test_assigned_times_take_the_place_of_auxiliary_ones(code, tmp_path):
+    times = xr.date_range("2020-06-01", periods=9, freq="6h")
+    wrf = xr.DataArray(np.arange(9.0), {"XTIME": ("Time", times.shift(1))}, "Time", "x")
+    wrf.to_netcdf(tmp_path / "in.nc")
+    found, expected = (
+        eval(code, {"x": x.assign_coords(Time=times)})
+        for x in (gridshift.source(tmp_path / "in.nc").x, wrf)
+    )
+    xr.testing.assert_equal(found.compute(), expected)

@@ -228,6 +228,7 @@ class _Call:
                 arrays[number]._is_named = None not in names and (
                     len(names) == 1 or self._signature.keeps_attrs
                 )
+        self._signature.udf.end_call()
         return [arrays[number] for number in sorted(arrays)]
 
     def _named_arguments(self) -> list[Any]:

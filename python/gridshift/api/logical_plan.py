@@ -117,9 +117,19 @@ def operators(
     """The distinct operators that `nodes` need, in order, and the index of each node."""
     by_text: dict[str, int] = {}
     by_node: dict[Node, int] = {}
+    calls: dict[str, list[int]] = {}
 
     def add(operator: dict[str, Any]) -> int:
-        return by_text.setdefault(json.dumps(operator, default=_plain_value), len(by_text))
+        text = json.dumps(operator, default=_plain_value)
+        if operator["op"] == "function":
+            # A function may be random, so equal calls stay apart (journal 3486). Each made a `code`.
+            equal = calls.setdefault(text, [])
+            equal += {id(operator["code"])} - {*equal}
+            if number := equal.index(id(operator["code"])):
+                repeated = json.loads(text)
+                repeated["code"]["fingerprint"] += f"#{number}"
+                text = json.dumps(repeated)
+        return by_text.setdefault(text, len(by_text))
 
     def index(node: Node) -> int:
         if node not in by_node:

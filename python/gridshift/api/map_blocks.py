@@ -113,6 +113,7 @@ class MapBlocks:
             for kept, names in by_kept.items()
             for name, variable in zip(names, self._outputs(kept, names), strict=True)
         }
+        self._udf.end_call()
         dropped = set(map(str, known.difference(self.template.coords, self.template.dims)))
         variables = [made[name] for name in _arrays_of(self.template)]
         for key, labels in self._added.items():

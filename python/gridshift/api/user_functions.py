@@ -88,6 +88,7 @@ def _reduced(
         adapter = functools.partial(cells.checked, adapter=adapter, over=over, calls=[0, 0, 0])
     output: dict[str, Any] = {"name": variable.name, "dtype": stored_type(dtype, udf.name)}
     planned = code(udf, adapter, [(variable, template)], sample, tried)
+    udf.end_call()
     call = {"over": over, "grouping": fields["grouping"], "code": planned}
     node = Node("function", {**call, "outputs": [output]}, mean.node.inputs)
     reduced = replace(mean, node=node, is_boolean=output["dtype"] == "bool")

@@ -17,7 +17,7 @@ from numpy.typing import DTypeLike
 
 from gridshift.api.logical_plan import Deferred
 from gridshift.errors import RequestRefused
-from gridshift.udf import adapters, comparison, identity, packages, pickling, trial
+from gridshift.udf import adapters, comparison, generators, identity, packages, pickling, trial
 from gridshift.udf.preparation import INHERITED_VARIABLES, UnsentVariableError
 
 _SPARE_BYTES = 64 << 20
@@ -41,6 +41,8 @@ class Function:
     timeout_s: float = 3600
     dtype: DTypeLike | None = None
     per_cell: bool = False
+    _drawn_from: list[Any] = field(default_factory=list, init=False, repr=False, compare=False)
+    """The generators that are to be advanced. Each call of a method has a `Function` of its own."""
 
     def __call__(self, *args: Any, **kwargs: Any) -> Any:
         return self.func(*args, **kwargs)
@@ -104,6 +106,8 @@ class Function:
         pickled = self._pickled(functools.partial(adapters.located, adapter=adapter, labels=labels))
         blocks = comparison.blocks(sample, read_input()) if pickled.unfamiliar_packages else []
         self._check_behaves_alike(pickled, blocks)
+        if tried is None or tried.error or tried.draws:
+            self._drawn_from.extend(pickled.generators)
         return {
             "name": self.name,
             "version": self.version,
@@ -114,6 +118,11 @@ class Function:
             "bytes_per_element": bytes_per_element,
             "timeout_s": math.ceil(min(self.timeout_s, 2**31)),
         }
+
+    def end_call(self) -> None:
+        """Lets the next call draw other numbers. Until then, each `code` draws the same."""
+        generators.advance(self._drawn_from)
+        self._drawn_from.clear()
 
     def _identity(
         self, adapter: Any, pickled: pickling.Pickled, tried: trial.Trial | None

@@ -49,6 +49,8 @@ class Pickled(NamedTuple):
     """The unfamiliar packages, and the others whose globals must be the same on the nodes."""
     required_packages: set[str]
     """All that the nodes may import for it."""
+    generators: list[Any]
+    """The random generators of which it has copies."""
 
 
 def dumps(
@@ -97,7 +99,8 @@ def _dumps(
     outer = pickle.dumps((sys.version_info[:2], pickler.source_lines, inner.getvalue()))
     loaded = (name for name in packages.WITH_CONSTANTS if name in sys.modules)
     compared = [*unfamiliar, *(name for name in loaded if name.partition(".")[0] in imported)]
-    return Pickled(base64.b64encode(zlib.compress(outer)).decode(), unfamiliar, compared, required)
+    text = base64.b64encode(zlib.compress(outer)).decode()
+    return Pickled(text, unfamiliar, compared, required, pickler.generators)
 
 
 class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
@@ -109,6 +112,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         """The packages that the nodes import by name, apart from the standard library."""
         self.source_lines: dict[str, dict[int, str]] = {}
         """The lines of the user's code that is pickled by value, by file and number."""
+        self.generators: list[Any] = []
         self._loads_arrays = loads_arrays
         self._registrations = contextlib.ExitStack()
         self._seen_modules: set[str] = set()
@@ -135,6 +139,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return getattr, (_Call(importlib.import_module, "numpy.random.mtrand"), "_rand")
         if value is random._inst:
             return getattr, (random, "_inst")
+        if isinstance(value, (*adapters.GENERATORS, np.random.SeedSequence)):
+            self.generators.append(value)
         if type(value) is _CACHED_FUNCTION and self._is_sent(value.__module__):
             parameters = value.cache_parameters()
             cache = _Call(functools.lru_cache, parameters["maxsize"], parameters["typed"])

@@ -12,6 +12,7 @@ import fcntl
 import functools
 import importlib
 import inspect
+import io
 import linecache
 import math
 import os
@@ -86,6 +87,8 @@ class Trial(NamedTuple):
     """The dimensions along which one cell's values have changed another's result."""
     files: list[str]
     """The files that it has only read, apart from installed ones, if those were asked for."""
+    draws: bool
+    """Whether it has changed the state of a random generator that came with it."""
 
 
 def in_new_process(
@@ -146,7 +149,11 @@ def try_on(
     opened = _OpenedFiles()
     if notes_files:
         opened.watch()
-    adapter, results, error = _load(pickled), None, ""
+    unpickler = _unpickler(pickled)
+    adapter, results, error = unpickler.load(), None, ""
+    generators = [own for own in unpickler.memo.copy().values() if _holds_random_state(own)]
+    del unpickler
+    states = pickle.dumps(generators)
     try:
         results = [(result.dtype.name, list(result.shape)) for result in adapter(*_copy(block))]
     except Exception as raised:
@@ -154,7 +161,17 @@ def try_on(
     sys.settrace(None)
     memory_bytes = _peak_memory_bytes()
     mixed = [dim for dim in cell_dims if results and _mixes_cells(adapter, block, dim)]
-    return memory_bytes, results, error, mixed, opened.only_read()
+    draws = pickle.dumps(generators) != states
+    return memory_bytes, results, error, mixed, opened.only_read(), draws
+
+
+def _holds_random_state(value: Any) -> bool:
+    """It goes by names, since importing NumPy's generators would count as the function's memory."""
+    kinds = {"BitGenerator", "Generator", "RandomState", "SeedSequence", "Random"}
+    module = str(type(value).__module__)
+    return (module == "random" or module.startswith("numpy.random")) and any(
+        kind.__name__ in kinds for kind in type(value).__mro__
+    )
 
 
 class _OpenedFiles:
@@ -244,7 +261,7 @@ def observe(
     repeats: int,
 ) -> Observed:
     """Calls an adapter so many times on each block, and notes `packages`' globals and `places`."""
-    adapter = _load(pickled)
+    adapter = _unpickler(pickled).load()
     texts = _texts_at(places) | _globals_of(packages)
     observed: Observed = {name: [text] for name, text in texts.items()}
     deadline = time.monotonic() + _OBSERVING_S * repeats
@@ -263,8 +280,9 @@ def are_close(first: Any, second: Any, tolerance: float = 1e-9) -> bool:
     return len(first) == len(second) and np.allclose(first, second, tolerance, 0, equal_nan=True)
 
 
-def _load(pickled: str) -> Any:
-    return pickle.loads(pickle.loads(zlib.decompress(base64.b64decode(pickled)))[-1])
+def _unpickler(pickled: str) -> Any:
+    *_, inner = pickle.loads(zlib.decompress(base64.b64decode(pickled)))
+    return pickle.Unpickler(io.BytesIO(inner))
 
 
 def _copy(block: Block) -> Block:

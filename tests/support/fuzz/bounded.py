@@ -11,7 +11,7 @@ from support.fuzz.weighting import are_finite_numbers
 TARGET_EDGES = {"lat": [-90, -7.5, 0.1, 4, 90], "lon": [-60, 0, 100, 299]}
 MAKES_LABELS = (
     r"coarsen|groupby|rename|(swap|expand)_dims|drop_vars|assign_coords\(l|\) \* like"
-    r"|(interp|computed|stored|pad|reindex)\(|trend\(\w+, '(lat|lon)'"
+    r"|(interp|computed|stored|pad|reindex)\("
 )
 """After such a step, a coordinate named lat or lon may have labels that came without bounds."""
 

@@ -87,6 +87,9 @@ impl JoinedCatalog {
             let axes = time_axis::find(described, dated, |dim| schema.coordinates.get(dim));
             let Some(time) = axes.first() else { continue };
             let Some(dim) = time.dim.filter(|dim| *dim != time.coordinate) else { continue };
+            if query.assigned_first.contains(dim) {
+                continue;
+            }
             let is_time = [None, Some(dim.into())].iter().any(|dim| query.time_dims.contains(dim));
             // Labels of its own keep their meaning.
             let is_selected = query.selected_dims.contains(dim);

@@ -31,6 +31,8 @@ pub struct CatalogQuery {
     pub time_dims: BTreeSet<Option<String>>,
     /// The dimensions whose labels the request selects by, or computes with.
     pub selected_dims: BTreeSet<String>,
+    /// The coordinates that the request assigns before it selects or groups by them.
+    pub assigned_first: BTreeSet<String>,
     /// The coordinates whose labels are needed because `swap_dims` or `expand_dims` may make them an index.
     pub new_indexes: BTreeSet<String>,
     /// The scans whose values the request computes with. The others' are only copied.
@@ -181,6 +183,7 @@ impl From<&LogicalPlan> for CatalogQuery {
                 .filter_map(selected_dim)
                 .filter(is_of_source)
                 .collect(),
+            assigned_first: assigned_first(plan),
             new_indexes: new_indexes(plan),
             source: None,
             fills_absent_chunks: plan.operators().iter().any(fills),
@@ -246,6 +249,18 @@ fn selected_dim(operator: &Operator) -> Option<String> {
         Operator::Labels(labels) => Some(labels.dim.clone()),
         _ => None,
     }
+}
+
+/// See [`CatalogQuery::assigned_first`].
+fn assigned_first(plan: &LogicalPlan) -> BTreeSet<String> {
+    let (mut used, mut assigned) = (BTreeSet::new(), BTreeSet::new());
+    for operator in plan.operators() {
+        used.extend(time_dims(operator).into_iter().flatten().chain(selected_dim(operator)));
+        if let Operator::Relabel(Relabel { change: Change::Assign(names), .. }) = operator {
+            assigned.extend(names.iter().filter(|name| !used.contains(*name)).cloned());
+        }
+    }
+    assigned
 }
 
 /// Each name that `plan` makes a dimension, and the names that it had before it was renamed.

@@ -1,0 +1,66 @@
+"""Each call of a random function draws its own numbers, as a bootstrap needs."""
+
+import random
+
+import numpy as np
+import pytest
+import xarray as xr
+
+import gridshift
+
+X = xr.DataArray(np.ones((2, 50)), dims=["time", "cell"], name="x")
+HELD = {
+    "Generator": lambda: np.random.default_rng(1).random,
+    "RandomState": lambda: np.random.RandomState(1).random,
+    "Random": lambda: random.Random(1).uniform,
+}
+NOT_HELD = {
+    "global": lambda: lambda: np.random.random(),
+    "unseeded": lambda: lambda: np.random.default_rng().random(),
+}
+
+
+def drawing(kind):
+    held = (HELD | NOT_HELD)[kind]()
+    arguments = (0, 1) if kind == "Random" else ()
+    return lambda values, axis=None: np.array([held(*arguments) for _ in range(values.size // 2)])
+
+
+def assert_all_differ(replicates):
+    assert np.unique(replicates).size == np.size(replicates)
+
+
+@pytest.mark.parametrize("kind", HELD | NOT_HELD)
+def test_the_replicates_of_one_request_differ(kind):
+    x, draw = gridshift.source(X), drawing(kind)
+    assert_all_differ(gridshift.concat([x.reduce(draw, "time") for _ in range(3)], "n").values)
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        lambda x, draw: x.reduce(
+            gridshift.function(draw, memory="1GB", dtype="f8", per_cell=True), "time"
+        ),
+        lambda x, draw: gridshift.apply_ufunc(draw, x, input_core_dims=[["time"]]),
+        lambda x, draw: x.map_blocks(lambda own: own[0] * draw(own), template=x[0]),
+    ],
+)
+def test_a_loop_draws_other_numbers_in_each_turn_and_the_same_from_a_seed(call):
+    def replicates():
+        x, draw = gridshift.source(X), drawing("Generator")
+        return [call(x, draw).values for _ in range(2)]
+
+    assert_all_differ(first := replicates())
+    np.testing.assert_array_equal(first, replicates())
+
+
+def test_one_call_has_one_result_wherever_it_is_used():
+    drawn = gridshift.source(X).reduce(drawing("unseeded"), "time")
+    assert not ((drawn + 0) - drawn * 1).values.any()
+
+
+def test_a_generator_that_the_function_only_holds_is_left_alone():
+    held = np.random.default_rng(1)
+    gridshift.source(X).reduce(lambda values, axis, model: values.max(axis), "time", model=[held])
+    assert held.random() == np.random.default_rng(1).random()
