@@ -122,7 +122,7 @@ def operators(
     def add(operator: dict[str, Any]) -> int:
         text = json.dumps(operator, default=_plain_value)
         if operator["op"] == "function":
-            # A function may be random, so equal calls stay apart (journal 3486). Each made a `code`.
+            # A function may be random, so equal calls stay apart (journal 3486). Each has a `code`.
             equal = calls.setdefault(text, [])
             equal += {id(operator["code"])} - {*equal}
             if number := equal.index(id(operator["code"])):
