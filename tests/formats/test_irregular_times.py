@@ -315,3 +315,58 @@ def test_a_gap_that_a_concatenation_has_filled_is_none(tmp_path):
     ):
         with pytest.raises(gridshift.RequestRefused, match='time_gaps="allow"'):
             holed.sum("time").compute()
+
+
+def nested(folder, **options):
+    return gridshift.open_mfdataset(f"{folder}/*", combine="nested", concat_dim="time", **options)
+
+
+@pytest.mark.parametrize("suffix", ["nc", "zarr"])
+@pytest.mark.parametrize("lost", ["2002-01", "2002-07", "2002-10"])
+def test_nested_files_hide_no_missing_one(tmp_path, lost, suffix):
+    t2m = nested(quarters(tmp_path, lambda name: name != lost, suffix))["t2m"]
+    yearly = t2m.resample(time="YS").sum()
+    for request in (yearly, t2m.sel(time="2002").sum("time"), t2m.diff("time")):
+        with pytest.raises(gridshift.RequestRefused, match='time_gaps="allow"'):
+            request.compute()
+    for year in ("2001", "2003"):
+        assert (t2m.sel(time=year).sum("time").compute() == 365).all()
+    steps = t2m.mean("lat").compute().sizes["time"]
+    assert (nested(tmp_path, time_gaps="allow")["t2m"].sum("time").compute() == steps).all()
+
+
+def test_files_that_only_a_preprocess_can_join_hide_no_missing_one(tmp_path):
+    quarters(tmp_path, lambda name: name != "2002-07")
+    for path, name in zip(sorted(tmp_path.iterdir()), ("air_temperature", "other"), strict=False):
+        part = xr.load_dataset(path)
+        part.assign(t2m=part["t2m"].assign_attrs(standard_name=name)).to_netcdf(path)
+    with pytest.raises(gridshift.RequestRefused, match='time_gaps="allow"'):
+        gridshift.open_mfdataset(f"{tmp_path}/*", preprocess=lambda ds: ds).sum("time").compute()
+
+
+def test_nested_files_whose_dates_are_auxiliary_hide_no_missing_one(tmp_path):
+    for start, part in ONES.resample(time="QS"):
+        part = part.assign_coords(XTIME=part["time"]).drop_vars("time")
+        part.to_netcdf(tmp_path / f"{str(start)[:7]}.nc")
+    assert (nested(tmp_path)["t2m"].sum("time").compute() == 1095).all()
+    (tmp_path / "2002-07.nc").unlink()
+    with pytest.raises(gridshift.RequestRefused, match='time_gaps="allow"'):
+        nested(tmp_path)["t2m"].sum("time").compute()
+    assert (nested(tmp_path, time_gaps="allow")["t2m"].sum("time").compute() == 1003).all()
+
+
+def test_nested_files_that_lack_none_need_no_option(tmp_path):
+    def total(paths, concat_dim="time", name="t2m", **options):
+        joined = gridshift.open_mfdataset(paths, combine="nested", concat_dim=concat_dim, **options)
+        return int(joined[name].isel(lat=0, lon=0).sum().compute())
+
+    files = sorted(quarters(tmp_path / "all", bool).iterdir())
+    assert total(files) == total(files[::-1]) == 1095
+    assert total([*files, files[3]]) == 1095 + 92
+    assert total([files, files], ["member", "time"]) == 2 * 1095
+    assert total(files[2::4]) == 3 * 92
+    assert total(files, preprocess=lambda ds: ds.isel(time=slice(-80))) == 1095 - 12 * 80
+    assert total([files[0], files[5]], "case", join="outer") == 90 + 91
+    for path in files[:5] + files[6:]:
+        xr.load_dataset(path).assign(rain=lambda ds: ds["t2m"]).to_netcdf(path)
+    assert total(files, name="rain") == 1095 - 91

@@ -55,6 +55,7 @@ pub async fn open_catalog(
         let literal = literal::of_labels(&labels.dim, &joined.schema().dataset)?;
         joined.add(Some(&labels.source()), Box::new(LiteralCatalog::new(&literal, location)?));
     }
+    joined.note_gaps_in_file_sets(query);
     joined.label_times(query).await?;
     joined.read_new_indexes(query).await?;
     joined.schema().check_units(query)?;

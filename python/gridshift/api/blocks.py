@@ -31,7 +31,8 @@ def with_xarrays_chunks(variables: Sequence[Variable], whole: Collection[str]) -
                 )
             if rule == _BY_PARTS and dim not in whole:
                 raise RequestRefused(
-                    f"{dim} was concatenated or stacked from arrays that have chunks{_ADVICE}"
+                    f"{dim} was concatenated or stacked from arrays that have chunks{_ADVICE} "
+                    f"It must name {dim}, as in chunk({{{dim!r}: -1}})."
                 )
         if len({rule for rule, *_ in found}) > 1 and dim not in whole:
             # Dask cuts the result wherever any operand is cut.

@@ -1,9 +1,14 @@
 //! One catalog of all the sources of a plan (journal 136).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use async_trait::async_trait;
-use gridshift_grid::{AxisChunks, InvalidRequest, Region, SourceCoordinate};
+use gridshift_grid::{
+    AxisChunks, FileGap, InvalidRequest, Labels, Region, SourceCoordinate, Times,
+};
 use gridshift_plan::{SCALAR_AXIS, qualified_name, split_qualified_name};
 use gridshift_storage::Location;
 
@@ -72,6 +77,39 @@ impl JoinedCatalog {
             (all.left_out, all.places) = (added.left_out.clone(), added.places.clone());
         }
         self.sources.insert(source.map(String::from), catalog);
+    }
+
+    /// Notes the steps that are missing between the sources of each of the `query`'s sets of files, as one
+    /// source does for its own files (journal 3525).
+    pub fn note_gaps_in_file_sets(&mut self, query: &CatalogQuery) {
+        let mut series = BTreeMap::<_, Vec<_>>::new();
+        for (set, source) in &query.file_sets {
+            let catalog = self.sources.get(source);
+            let catalog = catalog.filter(|_| !query.sources_with_gaps.contains(source));
+            let Some(dataset) = catalog.map(|catalog| catalog.dataset()) else { continue };
+            for (dim, labels) in &dataset.labels {
+                if let Labels::Times(times) = labels {
+                    series.entry((set, dim)).or_default().push((source.as_deref(), dataset, times));
+                }
+            }
+        }
+        for ((_, dim), files) in series {
+            let name = |at: usize| files[at].0.unwrap_or(&self.name);
+            let place =
+                |earlier, later| format!("where {} ends and {} begins", name(earlier), name(later));
+            let times: Vec<_> = files.iter().map(|(.., times)| *times).collect();
+            let gaps: Arc<[FileGap]> = Times::gaps_between(&times, dim, place).into();
+            for (source, dataset, _) in files.iter().filter(|_| !gaps.is_empty()) {
+                let along = dataset.variables.iter().filter(|(_, own)| own.dims.contains(dim));
+                for (variable, _) in along {
+                    let known =
+                        self.schema.dataset.file_gaps.entry(qualified_name(*source, variable));
+                    known
+                        .and_modify(|known| *known = [&known[..], &gaps[..]].concat().into())
+                        .or_insert_with(|| Arc::clone(&gaps));
+                }
+            }
+        }
     }
 
     /// Labels each dimension of the job's own source that `query` takes for time, and whose dates are an

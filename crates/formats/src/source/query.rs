@@ -45,6 +45,8 @@ pub struct CatalogQuery {
     pub padded_sources: BTreeSet<Option<String>>,
     /// The sources whose files may leave gaps in time. `None` is the job's own.
     pub sources_with_gaps: BTreeSet<Option<String>>,
+    /// The [`Scan::file_set`] of each source that has one. `None` is the job's own.
+    pub file_sets: BTreeSet<(String, Option<String>)>,
     /// The sources whose files may seem to cover the same periods. `None` is the job's own.
     pub overlapping_sources: BTreeSet<Option<String>>,
     /// The sources whose files may have differing copies of a variable. `None` is the job's own.
@@ -157,6 +159,10 @@ impl From<&LogicalPlan> for CatalogQuery {
             });
             sources.collect()
         };
+        let file_sets = plan.operators().iter().filter_map(|operator| match operator {
+            Operator::Scan(scan) => Some((scan.file_set.clone()?, scan.source.clone())),
+            _ => None,
+        });
         let fills = |operator: &Operator| matches!(operator, Operator::Scan(scan) if scan.absent_chunks == AbsentChunks::Fill);
         // Dates that cannot be decoded must not pass for no labels, which match those of any operand.
         let mut date_dims = plan.labelled_dims().filter(|_| plan.other_sources().is_empty());
@@ -189,6 +195,7 @@ impl From<&LogicalPlan> for CatalogQuery {
             fills_absent_chunks: plan.operators().iter().any(fills),
             padded_sources: sources_where(|scan| scan.extra_bytes == ExtraBytes::Padding),
             sources_with_gaps: sources_where(|scan| scan.time_gaps == Irregularity::Allow),
+            file_sets: file_sets.collect(),
             sources_with_differing_copies: sources_where(|scan| {
                 scan.differing_copies == Irregularity::Allow
             }),

@@ -3,7 +3,11 @@
 //! A gap that the whole series has in each day, week, month or year is no missing file: an archive may
 //! hold only summers, or only the hours of daylight.
 
-use std::{cell::OnceCell, collections::BTreeSet, ops::Range};
+use std::{
+    cell::OnceCell,
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use super::{
     CalendarNanos, DAY, MICROSECOND, MINUTE, Period, RawTimes, SECOND, TimeValues, Times, day_of,
@@ -92,6 +96,36 @@ impl Times {
             }
         }
         gaps
+    }
+
+    /// The gaps between `files` with these times, which may be in any order and may overlap. `place`
+    /// describes one by the numbers of the files before and after it.
+    pub fn gaps_between(
+        files: &[&Self],
+        dim: &str,
+        place: impl Fn(usize, usize) -> String,
+    ) -> Vec<FileGap> {
+        let has_one_calendar = |first: &&&Self| files.iter().all(|own| own.has_calendar_of(first));
+        let Some(first) = files.first().filter(has_one_calendar) else { return Vec::new() };
+        // By microsecond, the first file that has that step.
+        let mut steps = BTreeMap::new();
+        for (number, own) in files.iter().enumerate() {
+            for index in 0..own.count() {
+                let micros =
+                    (own.nanos_since_1970(index) + MICROSECOND / 2).div_euclid(MICROSECOND);
+                let Ok(micros) = i64::try_from(micros) else { return Vec::new() };
+                steps.entry(micros).or_insert(number);
+            }
+        }
+        let (micros, owners): (Vec<_>, Vec<_>) = steps.into_iter().unzip();
+        let (raw, epoch) =
+            (TimeValues::new(RawTimes::Ints(micros)), first.start_of(Period::Year, 1970));
+        let all = Self { raw, epoch, unit: MICROSECOND, ..**first };
+        let around = |index: u64| [owners[index as usize - 1], owners[index as usize]];
+        let starts = (1..all.count()).filter(|&index| around(index)[0] != around(index)[1]);
+        // The stored type is not known here, so floats may be single ones.
+        let rounding = files.iter().map(|own| own.rounding_nanos(true)).max().unwrap_or(0);
+        all.file_gaps(dim, starts, rounding, |index| place(around(index)[0], around(index)[1]))
     }
 
     fn distance_to(&self, index: u64) -> CalendarNanos {

@@ -40,7 +40,7 @@ use crate::{
 
 const DAY_NANOS: i128 = 86_400_000_000_000;
 /// The fields of operators that change no value, or whose effect is hashed in another way.
-const UNHASHED_FIELDS: [&str; 18] = [
+const UNHASHED_FIELDS: [&str; 19] = [
     "input",
     "inputs",
     "variables",
@@ -49,6 +49,7 @@ const UNHASHED_FIELDS: [&str; 18] = [
     "time_gaps",
     "time_overlaps",
     "differing_copies",
+    "file_set",
     "units",
     "pinned",
     "attributes",

@@ -116,6 +116,9 @@ pub struct Scan {
     /// Whether the files' copies of a variable without dates may differ. The earliest file's is then read.
     #[serde(default, with = "scalar", skip_serializing_if = "is_default")]
     pub differing_copies: Irregularity,
+    /// Names the sources that are the files of one series, so that a file which is missing among them is noticed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub file_set: Option<String>,
     /// For some dimensions, a length and a [digest](crate::label_digests). Only that many elements
     /// are read, and the plan is refused unless their labels have that digest. So what is appended
     /// to the source is left out (journal 1121).
