@@ -1418,6 +1418,8 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [3522](3522-a-bucket-in-another-region.md) A bucket in another region was called unreachable, or closed
 - [3523](3523-c-code-read-users-records.md) C code decompressed users' Icechunk records in the coordinator
 - [3524](3524-reading-beyond-a-selection.md) A selection after `cumsum` or a fill read the whole dimension
+- [3525](3525-nested-files-hid-a-missing-one.md) `open_mfdataset(combine="nested")` summed across a missing file
+- [3526](3526-three-upgrade-steps-failed.md) Three steps of the upgrade failed as they were written
 - [3560](3560-a-kept-pass-outlived-its-group.md) A kept pass outlived its holder's membership of a group
 - [3561](3561-a-group-was-killed-after-its-leader-was-reaped.md) A process group was killed after its leader had been reaped
 - [3562](3562-the-healthy-job-kept-nothing.md) The healthy job of a test kept nothing, and survived by chance
