@@ -7,6 +7,7 @@
 | 700051 | `reindex` with a `method` and an array's own repeated labels ended in pandas' `InvalidIndexError`. | The check for missing files looked the labels up. Equal labels fill nothing. | `test_labels_that_repeat_are_reindexed_with_themselves` |
 | 700062 | `sel(method="nearest")` refused text that is among the labels. | An equal label is the nearest. | `test_the_nearest_text_is_an_equal_one` |
 | 700163 | `to_netcdf` of variables with different times before 1582 ended in a `TypeError`. | Beside NaN, xarray decoded the padded bounds as NaT, so they were not known as cftime's. They are now decoded without the padding. | `test_a_netcdf_file_joins_periods_and_steps_before_1582` |
+| 701301 | `resample(time="W")` was refused for standard dates whose epoch lies over 292 years back. | Weeks went by whether xarray decodes without cftime. They go by the calendar. | `test_standard_dates_have_weeks_whatever_their_epoch` |
 
 The programs now open only sources with steps of 700 hours with `time_overlaps="allow"`. Their draws and their excuses are as they were.
 

@@ -1413,6 +1413,9 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [3485](3485-further-finds-of-the-random-programs.md) Further finds of the random programs
 - [3486](3486-replicates-of-a-random-function.md) All replicates of a random function were the same
 - [3487](3487-assigned-times-beside-auxiliary-ones.md) WRF with assigned times was refused as changed
+- [3488](3488-bounds-that-outlived-their-cells.md) Bounds stayed with labels of other cells
+- [3489](3489-fractions-beside-percent.md) `combine_first` and `merge` joined fractions with percent
+- [3490](3490-an-area-mean-lent-its-grid-mapping.md) An area mean lent its grid mapping to another grid
 - [3520](3520-the-clock-of-a-sources-server.md) A source's server stamped its files by another clock
 - [3521](3521-a-large-series-missed-a-correction.md) A series of a large input missed a correction, and refused an equal baseline
 - [3522](3522-a-bucket-in-another-region.md) A bucket in another region was called unreachable, or closed

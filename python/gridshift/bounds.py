@@ -70,9 +70,23 @@ class Bounds:
                 candidates.append(-self.pairs.astype(float))
         for pairs in candidates:
             with contextlib.suppress(TypeError):  # Such as dates of two calendars.
-                if not (self._exclude(pairs, new) & ~self._exclude(self.pairs, old)).any():
-                    return replace(self, pairs=pairs)
+                if (self._exclude(pairs, new) & ~self._exclude(self.pairs, old)).any():
+                    continue
+                is_other_grid = pairs is self.pairs and self._may_label_other_cells(old, new)
+                return None if is_other_grid else replace(self, pairs=pairs)
         return None
+
+    def _may_label_other_cells(self, old: np.ndarray, new: np.ndarray) -> bool:
+        """Whether `new` labels that lie in these cells may be those of others (journal 3488)."""
+        low, high = np.hsplit(np.sort(self.pairs), 2)
+        is_lagged = ((old == low) & (new == high) | (old == high) & (new == low)) & (low != high)
+        if is_lagged.any() or len(np.unique(old)) < len(np.unique(new)):
+            return True
+        if not self.are_numbers or (abs(new.astype(float) - old) <= 0.001 * (high - low)).all():
+            return False
+        # The cells that were nearest to a coarser grid's have gaps between them.
+        gaps = np.sort(low.ravel())[1:] - np.sort(high.ravel())[:-1].astype(float)
+        return bool((gaps > self.rounding).any())
 
     def _exclude(self, pairs: np.ndarray, labels: np.ndarray) -> np.ndarray:
         low, high = np.hsplit(np.sort(pairs), 2)

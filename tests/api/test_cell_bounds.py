@@ -234,3 +234,23 @@ def test_a_file_names_no_bounds_that_a_join_has_dropped(names, tmp_path):
     both = gridshift.Dataset({"mean": names["x"].coarsen(lat=2).mean(), "t": names["x"]})
     stored = xr.load_dataset(*both.to_netcdf(tmp_path / "out.nc"))
     assert stored.lat.attrs.get("bounds", "lat") in stored.variables
+
+
+@pytest.mark.parametrize("lat", [np.arange(-85.0, 90, 5), np.array([-70.0, -21, 33, 71])])
+def test_nearest_cells_under_other_labels_have_no_bounds(lat, names):
+    moved = names["ds"].sel(lat=lat, method="nearest").assign_coords(lat=lat)
+    assert "lat_bnds" not in moved
+    assert "lon_bnds" in moved
+
+
+def test_periods_that_are_lagged_by_one_lose_their_bounds(names):
+    daily = names["ds"].resample(time="D").mean()
+    assert "time_bounds" in daily.assign_coords(time=daily.time + np.timedelta64(12, "h"))
+    assert "time_bounds" not in daily.assign_coords(time=daily.time + np.timedelta64(1, "D"))
+
+
+def test_a_file_has_no_bounds_of_which_some_are_unknown(names, tmp_path):
+    wider = names["x"].isel(lat=slice(3, 9)).reindex_like(names["ones"], fill_value=0)
+    stored = xr.load_dataset(*wider.to_netcdf(tmp_path / "out.nc"))
+    assert ("bounds" in stored.lat.attrs, "lat_bnds" in stored) == (False, False)
+    assert "lon_bnds" in stored

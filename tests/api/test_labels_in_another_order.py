@@ -475,3 +475,24 @@ def test_assigned_times_take_the_place_of_auxiliary_ones(code, tmp_path):
         for x in (gridshift.source(tmp_path / "in.nc").x, wrf)
     )
     xr.testing.assert_equal(found.compute(), expected)
+
+
+@pytest.mark.parametrize("units", ["%", "1e-3", "g kg-1", "ppmv", "kg kg**-1", "(0 - 1)", "1.0"])
+def test_a_fraction_is_not_filled_with_a_scaled_one(units):
+    a, b = (xr.DataArray([1.0], dims="x", attrs={"units": own}) for own in ("1", units))
+    if units in ("kg kg**-1", "(0 - 1)", "1.0"):
+        gridshift.source(a).combine_first(b)
+    else:
+        with pytest.raises(RequestRefused, match="different units"):
+            gridshift.source(a).combine_first(b)
+
+
+def test_standard_dates_have_weeks_whatever_their_epoch(tmp_path):
+    x = xr.DataArray(np.arange(20.0), {"time": xr.date_range("2019", periods=20)}, name="x")
+    days = x.time.dt.day + 200_000
+    stored = x.assign_coords(time=("time", days.values, {"units": "days since 1471-05-25"}))
+    stored.to_zarr(tmp_path / "in")
+    found = gridshift.source(tmp_path / "in").x.resample(time="W").max().compute()
+    first = xr.open_zarr(tmp_path / "in").time.dt.strftime("%Y-%m-%d").values[0]
+    expected = x.assign_coords(time=xr.date_range(first, periods=20)).resample(time="W").max()
+    xr.testing.assert_equal(found, expected)

@@ -99,3 +99,16 @@ def test_cdo_finds_the_levels_of_a_seasonal_climatology(stored, tmp_path):
     data.plev.attrs["units"] = "hPa"
     stored(gridshift.source(data).groupby("time.season").mean())
     assert cdo("showlevel", "-selname,t2m", tmp_path / "out.nc").split() == ["850", "500"]
+
+
+def test_an_area_mean_lends_its_grid_mapping_to_no_other_grid(file, stored):
+    t2m = gridshift.source(file).t2m
+    other = xr.DataArray(np.ones((60, 2, 3)), {"time": t2m.time}, ["time", "y", "x"], "t2m")
+    found = stored(gridshift.source(other).where(t2m.mean(["lat", "lon"]) > 0))
+    assert "grid_mapping" not in found.t2m.attrs
+    assert "crs" not in found
+
+
+def test_a_weighted_area_mean_has_no_grid_mapping(file, stored):
+    t2m = gridshift.source(file).t2m
+    assert "crs" not in stored(t2m.weighted(abs(t2m.lat)).mean(["lat", "lon"]))

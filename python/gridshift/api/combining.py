@@ -13,7 +13,7 @@ from gridshift.api.alignment import align, for_arithmetic, templates_of, with_co
 from gridshift.api.operands import holding
 from gridshift.api.reindex import with_attributes_of
 from gridshift.api.stack import Stacking
-from gridshift.api.units import are_different
+from gridshift.api.units import are_different, mix_scales
 from gridshift.api.user_functions import plain_attributes
 from gridshift.api.variable import Variable, concatenated
 from gridshift.errors import RequestRefused
@@ -37,7 +37,8 @@ class Combining(Stacking):
             (beside,) = templates_of([other])
             beside = beside.get(name) if isinstance(beside, xr.Dataset) else beside
             each = [template.attrs, getattr(beside, "attrs", {})]
-            if are_different(units := [str(own["units"]) for own in each if "units" in own]):
+            units = [str(own["units"]) for own in each if "units" in own]
+            if mix_scales(units) or are_different(units):
                 raise RequestRefused(
                     f"the parts have different units: {' and '.join(map(repr, units))}\n"
                     "  Convert them, and give them the same with assign_attrs."

@@ -7,6 +7,19 @@ from collections.abc import Collection
 
 from gridshift import engine
 
+_SCALED = re.compile(
+    r"%|percent|‰|pp[mbt]v?|[mu]?g ?(/ ?kg|kg(\*\*|\^)?-1)|0\.0*1|1\.?0*e-0*[1-9]\d*"
+)
+"""The usual units of a fraction that is not counted in wholes."""
+
+
+def mix_scales(units: Collection[str]) -> bool:
+    """Whether values are fractions in some `units`, and percent or the like in others.
+
+    Among labels `1` stands for no unit, so `are_different` passes it.
+    """
+    return "1" in units and any(_SCALED.fullmatch(own.strip().lower()) for own in units)
+
 
 def are_different(units: Collection[str]) -> bool:
     """Whether these `units` differ by more than their spelling."""

@@ -105,11 +105,21 @@ def _without_padded_dates(dataset: xr.Dataset) -> xr.Dataset:
         known = xr.Variable("date", dates.values[~np.isnan(dates.values)], dates.attrs)
         if known.size and decoded(known).dtype == object:
             dataset = dataset.drop_vars([name])
-    dataset = dataset.copy()
+    dataset = dataset.drop_vars(_partly_unknown_bounds(dataset)).copy()
     for variable in dataset.variables.values():
         if str(variable.attrs.get("bounds")) not in dataset.variables:
             variable.attrs.pop("bounds", None)
     return dataset
+
+
+def _partly_unknown_bounds(dataset: xr.Dataset) -> list[str]:
+    """The bounds that lack the edges of cells which `reindex` or a join has added.
+
+    CF forbids those, and CDO's means over them are NaN.
+    """
+    numbers = (dataset.variables[dim] for dim in dataset.indexes)
+    names = {str(labels.attrs.get("bounds")) for labels in numbers if not holds_dates(labels)}
+    return [name for name in names & dataset.variables.keys() if dataset[name].isnull().any()]
 
 
 def _looked_up(labels: xr.Variable, parts: list[xr.Variable]) -> xr.Variable:

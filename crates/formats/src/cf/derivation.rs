@@ -16,6 +16,8 @@ pub(crate) struct DerivedAttributes<'a> {
     /// For each derivation, whether it comes from booleans that may be missing: their extreme in an
     /// empty period. A comparison of numbers is never missing.
     may_lack_booleans: Vec<bool>,
+    /// For each derivation, whether its grid mapping is that of only some operands of an expression.
+    has_lent_mapping: Vec<bool>,
 }
 
 impl<'a> DerivedAttributes<'a> {
@@ -26,6 +28,7 @@ impl<'a> DerivedAttributes<'a> {
             derivations: plan.derivations(),
             derived: Vec::new(),
             may_lack_booleans: Vec::new(),
+            has_lent_mapping: Vec::new(),
         };
         for (index, derivation) in plan.derivations().iter().enumerate() {
             let derived = match derivation {
@@ -93,6 +96,7 @@ impl<'a> DerivedAttributes<'a> {
                 Derivation::Edited { input, .. } => all.may_lack_booleans[*input],
                 _ => false,
             });
+            all.has_lent_mapping.push(all.lends_mapping(derivation));
             all.derived.push(derived);
         }
         Ok(all)
@@ -101,6 +105,40 @@ impl<'a> DerivedAttributes<'a> {
     /// The attributes of `result`, whose elements are those of `output`.
     pub fn of_result(&self, result: &ResultArray, output: OutputArray) -> Attributes {
         self.of_written(result.derivation, result, output)
+    }
+
+    fn lends_mapping(&self, derivation: &Derivation) -> bool {
+        let is_lent = |at: &usize| self.has_lent_mapping[*at];
+        let has_none = |at: &usize| !self.derived[*at].0.contains_key("grid_mapping");
+        match derivation {
+            Derivation::Variable(_) => false,
+            Derivation::Map { operands, .. } => {
+                operands.iter().any(|at| is_lent(at) || has_none(at))
+            }
+            Derivation::Concat(inputs) | Derivation::Function { operands: inputs, .. } => {
+                inputs.iter().any(is_lent)
+            }
+            Derivation::Edited { input, .. }
+            | Derivation::Series(input)
+            | Derivation::Reduce { input, .. } => is_lent(input),
+        }
+    }
+
+    /// Whether `result` lies on the grid of no variable that has this `mapping`, as when it has only
+    /// met an area mean of one (journal 3490). CF puts a grid's dimensions last.
+    fn is_off_the_grid(&self, result: &ResultArray, mapping: &serde_json::Value) -> bool {
+        let has = |dim: &&String| result.dims.iter().any(|(own, axis)| [own, axis].contains(dim));
+        let mut mapped = (self.catalog.dataset().variables.iter())
+            .filter(|(name, _)| {
+                self.catalog.variable_attributes(name).get("grid_mapping") == Some(mapping)
+            })
+            .map(|(_, variable)| &variable.dims)
+            .peekable();
+        mapped.peek().is_some()
+            && !mapped.any(|dims| {
+                dims.iter().filter(has).count() >= dims.len().min(2)
+                    && dims.iter().rev().take(2).any(|dim| has(&dim))
+            })
     }
 
     fn is_computed(&self, index: usize) -> bool {
@@ -135,6 +173,10 @@ impl<'a> DerivedAttributes<'a> {
                 },
             ),
         };
+        let mapping = attributes.get("grid_mapping").filter(|_| self.has_lent_mapping[index]);
+        if mapping.is_some_and(|mapping| self.is_off_the_grid(result, mapping)) {
+            attributes.remove("grid_mapping");
+        }
         // xarray would read a missing boolean as True, so those that may be missing stay numbers.
         let is_boolean = output.numpy_type.is_none() && output.dtype.bytes() == 1;
         if is_boolean && self.may_lack_booleans[index] {

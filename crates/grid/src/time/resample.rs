@@ -5,7 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    CalendarNanos, DAY, RawTimes, SECOND, TimeValues, Times, day_of,
+    Calendar, CalendarNanos, DAY, RawTimes, SECOND, TimeValues, Times, day_of,
     frequency::{Anchor, DAY_SECONDS, Frequency, Seconds},
 };
 use crate::{AxisChunks, Period, index::bisect, keyword_enum};
@@ -179,7 +179,8 @@ impl Times {
         anchor: Anchor,
         span: [CalendarNanos; 2],
     ) -> Result<Boundaries, String> {
-        if matches!(anchor, Anchor::Weekday(_)) && !self.is_datetime64 {
+        let has_weeks = matches!(self.calendar, Calendar::Standard | Calendar::Gregorian);
+        if matches!(anchor, Anchor::Weekday(_)) && !has_weeks {
             return Err("has a calendar in which xarray knows no weeks; use 7D".into());
         }
         let [first_day, last_day] = span.map(day_of);
