@@ -1396,6 +1396,16 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [3259](3259-a-region-could-not-mend-a-chunk.md) A region could not mend a chunk
 - [3260](3260-what-the-fixes-cost.md) What the fixes cost on everyday work
 - [3300](3300-further-changed-tests-and-closures-read-again.md) Further changes to tests, and closed bugs, read again
+- [340-](340-keys-of-boxes.md) The local cache gave a box the hours of other days
+- [3400](3400-a-killed-update-hid-a-variable.md) Finishing a killed update hid a variable that xarray had added
+- [3401](3401-a-consolidated-root-kept-old-metadata.md) A consolidated root went on describing a group as it was
+- [3402](3402-a-rewritten-coordinate-ended-the-updates.md) A coordinate that xarray wrote again ended the updates of a repository
+- [3403](3403-no-run-mended-a-damaged-manifest.md) No run mended a damaged manifest of the right length
+- [3404](3404-a-tile-that-has-come-hid-a-lost-one.md) Chunks that had come hid those that were lost
+- [3405](3405-stations-with-declared-ids.md) A station with a declared id could not get another height
+- [3406](3406-verify-after-an-amendment-or-a-collection.md) `verify` was wrong after an amendment, and after a garbage collection
+- [3408](3408-chunks-of-a-markers-length.md) Chunks of 67 bytes were not masked
+- [3409](3409-what-stays-open-about-updates.md) Known issues about updates, deletions and repositories that stay
 - [3440](3440-a-killed-append-left-an-unconsolidated-variable-short.md) A killed append left an unconsolidated variable too short
 - [3441](3441-an-edit-of-the-root-unaligned-its-tree.md) An edit of the root left its tree unaligned
 - [3442](3442-units-that-an-edit-did-not-notice.md) Units that an edit did not notice

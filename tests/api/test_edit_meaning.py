@@ -401,16 +401,16 @@ def test_a_missing_value_need_not_lie_in_the_valid_range(store, attrs, encoding)
 
 @pytest.mark.parametrize("zarr_format", [2, 3])
 @pytest.mark.parametrize("group", ["daily", "model/daily"])
-def test_a_group_is_not_changed_behind_the_consolidated_metadata_of_its_root(
-    store, zarr_format, group
-):
+def test_an_edit_of_a_group_is_seen_from_its_consolidated_root(store, zarr_format, group):
     root = store.path
     early().to_zarr(root, group=group, zarr_format=zarr_format, consolidated=False)
     store.path = root / group
     store.write(store.lazy(DATA).isel(time=[4]), **APPEND)
     zarr.consolidate_metadata(root)
-    store.refuses("consolidated", DATA.isel(time=[5]), **APPEND)
-    store.refuses("consolidated", DATA.isel(time=slice(5)).rename(t2m="other"), mode="a")
+    store.write(store.lazy(DATA).isel(time=[5]), **APPEND)
+    store.write(other := DATA.isel(time=slice(6)).rename(t2m="other"), mode="a")
+    seen = xr.open_zarr(root, group=group, consolidated=True)
+    xr.testing.assert_equal(seen, DATA.isel(time=slice(6)).merge(other))
 
 
 @pytest.mark.parametrize("zarr_format", [2, 3])
@@ -500,16 +500,16 @@ def test_a_region_fills_the_coordinates_of_a_template(store):
     xr.testing.assert_equal(store.read(), data)
 
 
-def test_a_region_of_a_consolidated_group_is_written_and_an_append_by_a_link_is_not(store):
+def test_a_region_and_an_append_by_a_link_are_seen_from_a_consolidated_root(store):
     early().to_zarr(root := store.path, group="daily")
     (link := root.with_name("link.zarr")).symlink_to(root / "daily")
     store.path = link
-    store.refuses("consolidated", late(), **APPEND)
     store.write(early() + 1, **AUTO)
     xr.testing.assert_equal(xr.open_zarr(root, group="daily"), early() + 1)
+    store.write(late() + 1, **APPEND)
+    xr.testing.assert_equal(xr.open_zarr(root, group="daily"), DATA + 1)
 
 
-@pytest.mark.xfail(reason="a job writes nothing outside its DEST", raises=AssertionError)
 def test_an_update_of_a_group_is_seen_from_its_consolidated_root(store):
     root, source = store.path, store.lazy(DATA)
     zarr.create_group(root)

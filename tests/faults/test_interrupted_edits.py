@@ -415,7 +415,6 @@ def test_a_killed_append_is_finished_beside_an_unconsolidated_map(bucket):
     xr.testing.assert_equal(xr.open_zarr(bucket.folder, consolidated=False), DATA.merge(first))
 
 
-@pytest.mark.xfail(reason="an update cannot be given up", raises=AssertionError)
 def test_a_killed_update_hides_no_added_variable(bucket):
     update = "gs.source(source).to_zarr(store, mode='update')"
     bucket.run(update, days(0, 4))

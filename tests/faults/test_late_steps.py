@@ -364,6 +364,23 @@ def test_a_marker_that_stalls_for_over_15_minutes_spares_later_results(s3, sourc
     assert rerun["state"] != "committed" or gridshift("verify", url, env=s3.env)
 
 
+@pytest.mark.xfail(reason="only the killed deleter learns of the stall", raises=AssertionError)
+def test_a_marker_that_stalls_as_a_second_deleter_is_killed_spares_later_results(s3, source, pool):
+    gridshift("run", source, url := f"{s3.bucket()}/out.zarr", *OLD, env=s3.env)
+    key = r"/out\.zarr/t2m/c/0/0/0"
+    abort = rb"DELETE \S*%b\?uploadId" % key.encode()
+    with Gate(s3, abort) as other, Gate(s3, completion_of(key)) as stalling:
+        stalling.kill_sender("delete", url)
+        other.kill_sender("delete", url)
+        with Held(uploaded_part(s3, url, stalling)) as held:
+            stalled = pool.submit(stalling.replay)
+            held.wait_for_reader()
+            gridshift("delete", url, env=s3.env)
+            rerun = gridshift("run", source, url, *OLD, env=s3.env, status=None)
+        stalled.result()
+    assert rerun["state"] != "committed" or gridshift("verify", url, env=s3.env)
+
+
 def test_a_marker_stalls_whose_repeat_by_a_gateway_is_refused(s3, source, pool):
     gridshift("run", source, url := f"{s3.bucket()}/out.zarr", *OLD, env=s3.env)
     with Gate(s3, completion_of(r"/out\.zarr/t2m/c/0/0/0")) as gate:
@@ -438,8 +455,8 @@ def test_a_late_delete_on_s3_spares_a_file_that_a_user_has_restored(s3, source, 
     assert write_while_a_delete_is_late(s3, source, pool, lambda document: document)
 
 
-@pytest.mark.parametrize("setting", [{}, NO_REPEATS], ids=["default", "no repeats"])
-def test_a_store_that_ignores_a_deletes_condition_is_sent_none(azure, source, setting):
+def delete_where_conditions_are_ignored(azure, source, setting) -> tuple[str, list[bytes]]:
+    """Returns the DEST, and the keys of the conditional deletes."""
     gridshift("run", source, url := f"{azure.bucket()}/out.zarr", *OLD, env=azure.env)
     conditional = []
 
@@ -450,6 +467,18 @@ def test_a_store_that_ignores_a_deletes_condition_is_sent_none(azure, source, se
 
     with Proxy(("127.0.0.1", 0), (azure.host, azure.port), inspect) as proxy:
         gridshift("delete", url, env=azure.env_through(proxy.server_address[1]) | setting)
+    return url, conditional
+
+
+@pytest.mark.xfail(reason="no late delete could be stopped there", raises=AssertionError)
+def test_a_store_that_ignores_a_deletes_condition_takes_a_new_result(azure, source):
+    url, _ = delete_where_conditions_are_ignored(azure, source, {})
+    gridshift("run", source, url, *NEW, env=azure.env)
+
+
+@pytest.mark.parametrize("setting", [{}, NO_REPEATS], ids=["default", "no repeats"])
+def test_a_store_that_ignores_a_deletes_condition_is_sent_none(azure, source, setting):
+    url, conditional = delete_where_conditions_are_ignored(azure, source, setting)
     assert {b"/probe-" in key for key in conditional} == {True}
     if not setting:
         assert "is closed" in gridshift("run", source, url, *NEW, env=azure.env, status=2)["error"]

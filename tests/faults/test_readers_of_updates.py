@@ -67,6 +67,11 @@ def test_a_correction_in_the_chunks_that_grow_is_not_seen_in_part(readings):
     check_is_no_mixture(*readings(DATA.isel(time=slice(750)), corrected, TILES))
 
 
+def test_chunks_of_a_markers_length_are_not_seen_in_part(readings):
+    old = xr.Dataset({"t2m": (("time", "x"), np.ones((3, 67), "u1"))})
+    check_is_no_mixture(*readings(old, old + 1, "--chunks=time=1", "--codec=none"))
+
+
 def test_new_values_are_not_seen_under_old_labels(readings):
     rows = DATA.assign_coords(lat=np.arange(4))
     check_is_no_mixture(*readings(rows, rows, "--sel=lat=0..1", then=["--sel=lat=2..3"]))

@@ -5,6 +5,7 @@
     GRIDSHIFT_BINARY=OLD_BINARY PYTHONPATH=tests OLD_PYTHON tests/results/test_earlier_answers.py
 """
 
+import datetime
 import shutil
 import subprocess
 import tarfile
@@ -14,12 +15,13 @@ from pathlib import Path
 import numpy as np
 import pytest
 import xarray as xr
+import zarr
 
 import gridshift as gs
 from support import BINARY, files, gridshift, tree_hashes
 from support.data.archives import weather
-from support.data.repositories import commit, read
-from support.faults import Gate
+from support.data.repositories import commit, read, repository
+from support.faults import Gate, completion_of
 from support.servers.s3 import S3Server
 
 HISTORIES = Path(__file__).with_name("histories")
@@ -131,6 +133,26 @@ def test_a_repository_with_an_added_map_is_updated(cluster, home):
     assert read(dest)["mask"].equals(mask)
 
 
+@pytest.mark.xfail(reason="nothing is left of the run's snapshot", raises=gs.DestinationInUse)
+def test_a_repository_is_updated_after_its_run_was_expired_and_collected(cluster, home):
+    with commit(dest := home / "updated-v3.icechunk") as store:
+        zarr.open_group(store).attrs["title"] = "theirs"
+    repository(dest).expire_snapshots(now := datetime.datetime.now(datetime.UTC))
+    repository(dest).garbage_collect(now)
+    maxima(2000, 2002).to_zarr(dest, mode="update", cluster=cluster.location)
+
+
+@pytest.mark.xfail(reason="its times get another chunk", raises=(RuntimeError, ValueError))
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_it_can_be_opened_in_the_last_step_of_its_first_update(s3, home, zarr_format):
+    url = f"{s3.bucket()}/out.zarr"
+    shutil.copytree(home / f"updated-v{zarr_format}.zarr", s3.path(url))
+    request = (*YEARLY, f"--zarr-format={zarr_format}", "--update")
+    with Gate(s3, completion_of("out.zarr/t2m/(c/)?2")) as gate:
+        gate.kill_sender("run", source(2000, 2002), url, *request)
+    xr.open_zarr(s3.path(url), consolidated=True)
+
+
 def with_gaps(path, steps=slice(0), rows=slice(None)):
     data = weather(30, (2, 2), "2010-01-01").fillna(280)
     data.t2m[steps, rows] = np.nan
@@ -151,9 +173,10 @@ def test_its_first_update_tells_a_lost_chunk_from_a_gap(cluster, home, name, row
     cluster.run(now, home / name, *FILLING, "--update", status=status)
 
 
-def test_its_first_update_notices_a_gap_that_has_moved(cluster, home):
+@pytest.mark.parametrize("steps", [slice(10), slice(20, 30)], ids=["to the start", "to the end"])
+def test_its_first_update_notices_a_gap_that_has_moved(cluster, home, steps):
     before = gs.open(dest := home / "filled-outage").load()
-    refused = cluster.run(with_gaps(home / "in", slice(10)), dest, *FILLING, "--update", status=1)
+    refused = cluster.run(with_gaps(home / "in", steps), dest, *FILLING, "--update", status=1)
     assert "lose data" in refused["error"]
     np.testing.assert_array_equal(gs.open(dest, partial=True).t2m, before.t2m)
 

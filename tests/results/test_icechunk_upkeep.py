@@ -4,6 +4,7 @@ import datetime
 import os
 import re
 import shutil
+import subprocess
 
 import icechunk
 import pytest
@@ -94,13 +95,17 @@ def test_an_update_keeps_the_work_of_others_after_expiry(cluster, source, dest, 
     assert (stored.title, stored["mask"].dims) == ("theirs", ("lat", "lon"))
 
 
-@pytest.mark.xfail(reason="only one chunk is compared by its values", raises=gs.DestinationInUse)
+@pytest.mark.parametrize("is_collected", [False, True])
 @pytest.mark.parametrize(
-    "data",
-    [weather(2, (40_000, 1)), weather(2, (2, 2)).assign_coords(crs=0)],
-    ids=["several chunks", "no chunk"],
+    ("data", "name"),
+    [
+        (weather(2, (40_000, 1)), "lat"),
+        (weather(2, (2, 2)).assign_coords(crs=0), "crs"),
+        (weather(2, (2, 2)).assign_coords(crs=float("nan")), "crs"),
+    ],
+    ids=["several chunks", "zero", "nan"],
 )
-def test_xarray_may_write_any_coordinate_again(cluster, tmp_path, data):
+def test_xarray_may_write_any_coordinate_again(cluster, tmp_path, data, name, is_collected):
     def update():
         source.max("time").to_zarr(dest, mode="update", cluster=cluster.location)
 
@@ -108,15 +113,63 @@ def test_xarray_may_write_any_coordinate_again(cluster, tmp_path, data):
     update()
     with commit(dest) as store:
         data.t2m[0].drop_vars("time").rename("mask").to_zarr(store, mode="a", consolidated=False)
+    if is_collected:
+        expire(dest)
+    gridshift("verify", dest)
     update()
+    assert read(dest)["mask"].equals(data.t2m[0].drop_vars("time"))
+
+    with commit(dest) as store:
+        labels = zarr.open_array(store, path=name)
+        labels[(-1,) * labels.ndim] = 7
+    gridshift("verify", dest, status=1)
+    with pytest.raises(gs.DestinationInUse, match=f"/{name} has been changed"):
+        update()
 
 
-@pytest.mark.xfail(reason="a manifest is checked by its length", raises=AssertionError)
-def test_an_overwrite_mends_a_damaged_manifest_of_a_coordinate(cluster, source, dest):
+def test_a_coordinate_that_has_lost_its_chunk_has_been_changed(cluster, source, dest):
+    with commit(dest) as store:
+        labels = zarr.open_array(store, path="lat")
+        labels[:] = labels.fill_value
+    gridshift("verify", dest, status=1)
+    assert "/lat has been changed" in cluster.run(source, dest, *MIN, "--update", status=2)["error"]
+
+
+@pytest.mark.parametrize("how", ["--overwrite", "--update"])
+def test_a_run_mends_manifests_that_are_damaged_and_have_their_length(cluster, source, dest, how):
     for manifest, size in files(dest / "manifests").items():
         manifest.write_bytes(bytes(size))
-    cluster.run(source, dest, *MIN, "--overwrite")
+    cluster.run(source, dest, *MIN, how)
     gridshift("verify", dest)
+    assert read(dest).t2m.equals(MONTHS.min())
+
+
+@pytest.mark.parametrize("is_collected", [False, True])
+@pytest.mark.parametrize("then", ["update", "edit"])
+def test_an_amended_title_is_no_damage(cluster, source, dest, then, is_collected):
+    cluster.run(source, dest, *MAX, "--update") if then == "update" else correct_january(dest)
+    session = repository(dest).writable_session("main")
+    zarr.open_group(session.store).attrs["title"] = "theirs"
+    session.amend("Monthly extremes")
+    if is_collected:
+        expire(dest)
+    gridshift("verify", dest)
+
+
+@pytest.mark.parametrize("edits", [0, 2])
+@pytest.mark.parametrize("changed", ["t2m", "lat", None])
+def test_verify_knows_the_values_after_a_collection(dest, edits, changed):
+    for _ in range(edits):
+        correct_january(dest)
+    if changed:
+        with commit(dest) as store:
+            zarr.open_array(store, path=changed)[-1] = -999
+    else:
+        repository(dest).rewrite_manifests("tidy up", branch="main")
+    expire(dest)
+    problems = gridshift("verify", dest, status=int(bool(changed)))["findings"]
+    assert [problem["key"] for problem in problems] == [f"/{changed}"] * bool(changed)
+    assert len(files(dest / "__gridshift/contents/edit")) <= 1
 
 
 def test_an_update_still_notices_an_edit_after_expiry(cluster, source, dest):
@@ -294,6 +347,27 @@ def test_appends_that_a_commit_has_displaced_are_kept_on_a_branch(cluster, sourc
     append_day(source, dest, 1)
 
 
+@pytest.mark.skipif(not shutil.which("strace"), reason="run `make strace` as root")
+@pytest.mark.xfail(reason="NFS cannot exchange two files", raises=KeyError)
+def test_a_commit_just_before_gridshifts_stays_on_nfs(new_cluster, source, dest):
+    cluster = new_cluster(1)
+    strace = ["strace", "-f", "-y", f"-p{cluster.nodes[0].pid}", "-P", dest]
+    strace += ["--trace=renameat,renameat2", "--inject=renameat2:error=EINVAL"]
+    strace += ["--inject=renameat:delay_enter=500s"]
+    with subprocess.Popen(strace, stderr=subprocess.PIPE, bufsize=0) as tracer:
+        try:
+            assert b"attached" in tracer.stderr.readline()
+            job, seen = cluster.submit(source, dest, *MAX, "--update"), b""
+            while not re.search(rb'renameat\(.*"repo"', seen):
+                seen += (sent := tracer.stderr.read(4096))
+                assert sent
+            add_title(dest)
+        finally:
+            tracer.kill()
+    cluster.wait(job)
+    assert read(dest).attrs["title"] == "theirs"
+
+
 def test_a_commit_that_the_owner_has_undone_stays_undone(dest):
     correct_january(dest)
     repository(dest).reset_branch("main", snapshots(dest)[0])
@@ -327,7 +401,10 @@ def test_the_folder_is_opened_before_the_head_so_that_nfs_looks_again(dest, tmp_
     assert f'<{dest}>, ".", O_RDONLY' in before_head
 
 
-def test_a_title_that_is_amended_into_a_run_is_kept(cluster, source, dest):
+@pytest.mark.parametrize("has_copies", [True, False])
+def test_a_title_that_is_amended_into_a_run_is_kept(cluster, source, dest, has_copies):
+    if not has_copies:
+        shutil.rmtree(dest / "__gridshift/contents")
     for title in ("first", "second"):
         session = repository(dest).writable_session("main")
         zarr.open_group(session.store).attrs["title"] = title

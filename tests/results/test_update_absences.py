@@ -69,3 +69,16 @@ def test_smaller_chunks_hide_no_lost_one(update, tmp_path, days, lost):
     with pytest.raises(gridshift.GridshiftError, match="lose data"):
         update(filled(data, tmp_path / "in", rows=1))
     assert gridshift.open(tmp_path / "out", partial=True).t2m.equals(before.t2m)
+
+
+def test_a_tile_that_has_come_hides_no_lost_one(update, tmp_path):
+    def yearly(absent_row, rows, bias=0):
+        data = (years + bias).where(years.lat != years.lat[absent_row])
+        return filled(data, tmp_path / "in", rows).resample(time="YS").max().chunk(lat=4)
+
+    years = weather(80, (4, 5), "2010-01-01", freq="10D").fillna(280)
+    before = update(yearly(0, rows=4)).load()
+    with pytest.raises(gridshift.GridshiftError, match="lose data"):
+        update(yearly(1, rows=1))
+    assert gridshift.open(tmp_path / "out", partial=True).t2m.equals(before.t2m)
+    assert update(yearly(0, rows=1, bias=1)).t2m.equals(before.t2m + 1)

@@ -270,6 +270,23 @@ def test_a_station_with_a_name_may_get_another_height_and_last_report(cluster, t
     check_is_refused(cluster, dest, stored(archive(20).isel(lat=[0, 1, 3]), tmp_path / "in"), "lat")
 
 
+@pytest.mark.parametrize("name", ["lat", "wmo"], ids=["index", "auxiliary"])
+def test_a_station_is_known_by_its_declared_id(cluster, tmp_path, name):
+    def archive(days, ids=(1492, 1317, 1152, 1026)):
+        described = {"height": np.arange(4) + days, "last": DATA.time.values[days - 4 : days]}
+        data = DATA.isel(time=slice(days))
+        data = data.assign_coords({name: ("lat", list(ids), {"cf_role": "timeseries_id"})})
+        data = data.assign_coords({name: ("lat", own) for name, own in described.items()})
+        return stored(data, tmp_path / "in")
+
+    update(cluster, dest := tmp_path / "out", archive(10))
+    assert update(cluster, dest, archive(20)).sizes["time"] == 20
+    check_is_refused(cluster, dest, archive(20, (1492, 1317, 1152, 7)), f"{name} = 1026")
+
+    update(cluster, dest := tmp_path / "counted", archive(10, range(1, 5)))
+    check_is_refused(cluster, dest, archive(20, range(1, 5)), "height|lost")
+
+
 @pytest.mark.parametrize("places", [[0, 24, 48, 72], list("abcd")], ids=["lags", "names"])
 @pytest.mark.parametrize("labels", [DATA.time.values[:5], np.arange(5) * 7], ids=["dates", "ids"])
 def test_no_run_takes_the_place_of_another(cluster, tmp_path, places, labels):

@@ -122,6 +122,9 @@ enum Command {
     /// Print which of some results a web server shows as an input, for the Python package
     #[command(hide = true)]
     FindInput(results::FindInputCommand),
+    /// Bring the consolidated metadata of the groups above DEST up to date, for the Python package
+    #[command(hide = true)]
+    ConsolidateAbove(results::ConsolidateAboveCommand),
     /// Print units in one spelling, for the Python package
     #[command(hide = true)]
     SpellUnits(commands::units::SpellUnitsCommand),
@@ -192,6 +195,7 @@ fn execute(command: Command, output: Output) -> anyhow::Result<ExitState> {
         Command::Delete(delete) => delete.execute(output).await,
         Command::Share(share) => share.execute(output).await,
         Command::FindInput(find) => find.execute(output).await,
+        Command::ConsolidateAbove(above) => Ok(above.execute(output).await),
         Command::SpellUnits(spell) => Ok(spell.execute(output)),
         Command::Edit(edit) => edit.execute(output).await,
         Command::Snapshot(snapshot) => snapshot.execute(output).await,

@@ -80,5 +80,7 @@ pub use source::{
     read_chunks,
 };
 pub use synthetic::{SynthOptions, Synthetic, write_synthetic};
-pub use zarr::write::{read_back::ResultReader, user_attributes::UserAttributes};
+pub use zarr::write::{
+    groups_above::consolidate_above, read_back::ResultReader, user_attributes::UserAttributes,
+};
 pub use zarr::{IntermediateArray, ZarrSink, extended_files};

@@ -2,45 +2,29 @@
 
 from __future__ import annotations
 
-import contextlib
-import os
 import warnings
-from collections.abc import Collection, Hashable, Iterator
+from collections.abc import Hashable, Iterator
 from typing import Any
 
 import xarray as xr
 from zarr.abc.store import Store
 
+from gridshift import engine
 from gridshift.edit.opened import Opened
 from gridshift.edit.patch import DOCUMENTS, names_in, read_document
-from gridshift.errors import RequestRefused
-from gridshift.result.store import store_of
+from gridshift.errors import GridshiftError, RequestRefused
+from gridshift.escape import escape
 
 
-def check_is_not_consolidated_above(location: str) -> None:
-    """Refuses a group of which a group above it keeps a copy, which xarray reads in its place."""
-    above, path = location if "://" in location else os.path.realpath(location), ""
-    while not (split := above.rpartition("/"))[0].endswith(":/") and split[0]:
-        above, path = split[0], f"{split[2]}/{path}"
-        copies = None
-        with contextlib.suppress(Exception):  # What this caller cannot read is not its store.
-            copies = _consolidated_keys(store_of(above))
-        if copies is None:
-            return
-        if {path.rstrip("/"), f"{path}.zgroup"} & set(copies):
-            raise RequestRefused(
-                f"{location} is a group of {above}, whose consolidated metadata would hide the "
-                "change\n  Change that group with xarray, or keep it as a store of its own."
-            )
-
-
-def _consolidated_keys(store: Store) -> Collection[str] | None:
-    """None if `store` is no group."""
-    if root := read_document(store, "zarr.json"):
-        return list((root.get("consolidated_metadata") or {}).get("metadata", ()))
-    if read_document(store, ".zgroup"):
-        return list((read_document(store, ".zmetadata") or {}).get("metadata", ()))
-    return None
+def consolidate_above(location: str) -> None:
+    """Renews the copies of its metadata in the groups above `location`, which xarray reads."""
+    # An error here must not make anybody repeat an edit that has been applied.
+    try:
+        problems = engine.call("consolidate-above", location)["warnings"]
+    except GridshiftError as error:
+        problems = [f"consolidated metadata above {location} may be outdated: {error}"]
+    for problem in problems:
+        warnings.warn(escape(problem), stacklevel=5)
 
 
 def check_groups_stay_aligned(append_dim: str | None, added: xr.Dataset, old: Opened) -> None:

@@ -24,7 +24,7 @@ from zarr.core.sync import collect_aiterator, sync
 from gridshift import engine, stores
 from gridshift.edit import history
 from gridshift.edit.conversions import Arithmetic, check_units
-from gridshift.edit.groups import check_groups_stay_aligned, check_is_not_consolidated_above
+from gridshift.edit.groups import check_groups_stay_aligned, consolidate_above
 from gridshift.edit.links import all_linked
 from gridshift.edit.opened import Opened
 from gridshift.edit.patch import Patch
@@ -85,8 +85,16 @@ class _Computed:
 
 def write(edit: Edit, plan: Callable[[Target], NewData], target: Target) -> xr.Dataset:
     """Makes the `edit` exactly once, and opens the whole store lazily."""
-    if edit.mode != "r+":  # That changes only values, and the history.
-        check_is_not_consolidated_above(target.location)
+    try:
+        written = _write(edit, plan, target)
+    except RequestRefused:  # It may repeat an append that was killed just before this step.
+        consolidate_above(target.location)
+        raise
+    consolidate_above(target.location)
+    return written
+
+
+def _write(edit: Edit, plan: Callable[[Target], NewData], target: Target) -> xr.Dataset:
     while True:
         call_id = secrets.token_hex(8)
         target, snapshot, own_mark = _apply(edit, plan, target, call_id)
@@ -168,7 +176,7 @@ def _reopened(before: Target) -> Target:
         warnings.warn(
             f"another program has changed {target.location}, so it is an ordinary Zarr store "
             "from now on: open it with xarray. Gridshift can still append to it.",
-            stacklevel=6,
+            stacklevel=7,
         )
     return target
 

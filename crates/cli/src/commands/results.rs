@@ -1,10 +1,10 @@
-//! `gridshift delete`, `share` and `find-input`
+//! `gridshift delete`, `share`, `find-input` and `consolidate-above`
 
 use std::{path::PathBuf, process::Command};
 
 use anyhow::{Result, bail};
 use clap::Args;
-use gridshift_formats::{Repository, metadata_format};
+use gridshift_formats::{Repository, consolidate_above, metadata_format};
 use gridshift_storage::{
     Deletion, Destination, Error, Location, OsStores, Reader, RecordBudget, StoreProvider,
     WebInputs,
@@ -98,6 +98,19 @@ impl FindInputCommand {
         let index = self.places.iter().position(|place| Some(place) == found.as_ref());
         output.answer(&json!({ "index": index }), format!("{found:?}"));
         Ok(ExitState::Done)
+    }
+}
+
+#[derive(Args)]
+pub struct ConsolidateAboveCommand {
+    dest: Location,
+}
+
+impl ConsolidateAboveCommand {
+    pub async fn execute(self, output: Output) -> ExitState {
+        let warnings = consolidate_above(&OsStores, &self.dest).await;
+        output.answer(&json!({ "warnings": warnings }), warnings.join("\n"));
+        ExitState::Done
     }
 }
 

@@ -263,6 +263,7 @@ impl<'a> ChunkSurvey<'a> {
     pub async fn gaps(&mut self, read: &[EarlierReading<'_>]) -> Result<Option<Gaps>> {
         // Of the old and of the new selection: all elements, and the absent ones.
         let (mut sums, mut is_regular, mut may_roll) = ([(0.0, 0.0); 2], true, false);
+        let (mut lacks_tiles, mut lacks_end) = (false, false);
         for EarlierReading { variable, selection, time } in read {
             let Some(dim) = time.as_ref().or(selection.keys().next()) else { continue };
             for (at, selection) in [selection, &variable.read].into_iter().enumerate() {
@@ -275,6 +276,8 @@ impl<'a> ChunkSurvey<'a> {
                 sums[at].1 += absent.iter().sum::<u64>() as f64;
                 let per_step = all / absent.len() as u64;
                 let written = absent.iter().rposition(|&own| own < per_step).map_or(0, |at| at + 1);
+                lacks_tiles |= at == 0 && absent[0] > 0;
+                lacks_end |= at == 0 && written < absent.len();
                 if at == 0 && absent[..written].iter().any(|&own| own != absent[0]) {
                     is_regular = false;
                     may_roll |= time.is_some() && written < absent.len();
@@ -282,7 +285,8 @@ impl<'a> ChunkSurvey<'a> {
             }
         }
         let [present_of_old, present_of_new] = sums.map(|(all, absent)| 1.0 - absent / all);
-        let shares = UnknownGaps { present_of_old, present_of_new, is_regular };
+        let shares =
+            UnknownGaps { present_of_old, present_of_new, is_regular, lacks_tiles, lacks_end };
         Ok((sums[0].1 > 0.0).then_some(Gaps { shares, may_roll }))
     }
 

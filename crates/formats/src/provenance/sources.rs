@@ -236,7 +236,7 @@ impl<'a> Sources<'a> {
     /// The coordinates that identify the elements of `variable` along `dim`, or with `None` all of it.
     ///
     /// Others only describe an element, and may be corrected: the `expver` of a step, or the height of a
-    /// station that has a name.
+    /// station that has a declared id.
     pub fn identifying(
         &self,
         variable: &SourceVariable<'a>,
@@ -254,9 +254,12 @@ impl<'a> Sources<'a> {
             Some(dim) => matches!(self.labels(variable, dim), Some(Labels::Times(_))),
             None => self.is_dated(variable),
         };
-        let identifies = |(name, labels): &(&str, &Labels)| match labels {
+        let is_id = |&(name, labels): &(&str, &Labels)| self.is_station_id(variable, name, labels);
+        let has_ids = dim.is_some() && all.iter().any(is_id);
+        let identifies = |own @ (name, labels): &(&str, &Labels)| match labels {
             _ if is_index(name) => true,
             _ if has_time_index => false,
+            Labels::Times(_) | Labels::Integers(_) if has_ids => is_id(own),
             Labels::Times(_) => true,
             Labels::Floats { .. } => dim.is_none(),
             Labels::Integers(_) | Labels::Text(_) => are_unique(labels),
@@ -265,6 +268,21 @@ impl<'a> Sources<'a> {
             all.retain(identifies);
         }
         all
+    }
+
+    /// Whether the `coordinate` of `variable` declares its `labels` to be the ids of stations, as in
+    /// [CF 9.5](https://cfconventions.org/cf-conventions/cf-conventions.html#coordinates-metadata).
+    /// Numbers that count from 0 or 1 may be given anew in each version of an archive.
+    fn is_station_id(&self, variable: &SourceVariable, coordinate: &str, labels: &Labels) -> bool {
+        let name = qualified_name(split_qualified_name(variable.qualified).0, coordinate);
+        let role =
+            self.catalog.coordinates().get(&name).and_then(|own| own.attributes.get("cf_role"));
+        let counts_from =
+            |first: u64| (0..labels.count()).all(|at| labels.show(at) == (first + at).to_string());
+        role.is_some_and(|role| role == "timeseries_id")
+            && matches!(labels, Labels::Integers(_) | Labels::Text(_))
+            && are_unique(labels)
+            && !(counts_from(0) || counts_from(1))
     }
 
     /// Whether the request uses the elements of `other` in place of those that `variable` lacks: the two are

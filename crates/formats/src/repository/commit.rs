@@ -101,14 +101,8 @@ impl Repository<'_> {
             Ok((snapshot, info))
         })?;
         let backup = format!("overwritten/{backup}");
-        let keep_copy = async {
-            match origin {
-                Origin::Run(_) => self.keep_copy_of(&snapshot).await,
-                Origin::Edit => Ok(()),
-            }
-        };
         try_join!(
-            keep_copy,
+            self.keep_copy_of(&snapshot, origin),
             self.write_snapshot(&snapshot, &tip.tree, &tree.nodes),
             self.files.write(&backup, tip.head.bytes.clone()),
         )?;

@@ -67,6 +67,7 @@ impl Repository<'_> {
             // The edit has committed, so it does not fail for these records.
             Box::pin(self.make_spare_links(id, new_files)).await.ok();
             self.files.set_aside(None).await.ok();
+            self.remove_copy_of_edit(&tip).await.ok();
         }
         Ok(id.map(|id| id.to_string()))
     }

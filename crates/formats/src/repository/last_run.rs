@@ -25,6 +25,8 @@ use super::{
 
 /// The folder of the bookkeeping that holds the copies of the runs' snapshots.
 const COPIES: &str = "contents";
+/// The folder that holds the copy of the newest edit's snapshot.
+const EDITS_COPIES: &str = "contents/edit";
 
 /// The newest snapshot of the main branch that a job has made.
 #[derive(Default)]
@@ -34,10 +36,59 @@ pub(super) struct LastRun {
 }
 
 impl Repository<'_> {
-    /// Keeps the `snapshot` of a run where Icechunk's garbage collection does not look.
-    pub(super) async fn keep_copy_of(self, snapshot: &Snapshot) -> Result<()> {
+    /// Keeps a `snapshot` of this `origin` where Icechunk's garbage collection does not look.
+    pub(super) async fn keep_copy_of(self, snapshot: &Snapshot, origin: &Origin) -> Result<()> {
+        let folder = if matches!(origin, Origin::Run(_)) { COPIES } else { EDITS_COPIES };
         let file = encode(FileTypeBin::Snapshot, snapshot.bytes());
-        self.files.write(&record_key(COPIES, snapshot.id().0), file).await
+        self.files.write(&record_key(folder, snapshot.id().0), file).await
+    }
+
+    /// Removes the copy of Gridshift's newest snapshot before a commit on `tip`, if that is an edit's.
+    pub(super) async fn remove_copy_of_edit(self, tip: &Tip) -> Result<()> {
+        let newest = tip.history.iter().find_map(|own| Some((Origin::of(&own.metadata)?, &own.id)));
+        let Some((Origin::Edit, id)) = newest else { return Ok(()) };
+        let key = record_key(EDITS_COPIES, id.0).into();
+        self.files.remove(&format!("{BOOKKEEPING}/{EDITS_COPIES}"), vec![key]).await
+    }
+
+    /// What Gridshift has last committed to the main branch, whose `last` run is known, also if that has been
+    /// amended or has expired. `None` if the branch `may_be_edited`, and nothing is left of such an edit.
+    pub(super) async fn last_written(
+        self,
+        tip: &Tip,
+        last: &LastRun,
+        may_be_edited: bool,
+    ) -> Result<Option<Tree>> {
+        let copies = self.files.keys_in(&format!("{BOOKKEEPING}/{COPIES}"), |_| true).await?;
+        let (mut amended, mut has_passed_one) = (self.amendments(tip)?, false);
+        for snapshot in &tip.history {
+            if Origin::of(&snapshot.metadata).is_some() {
+                let is_known = !(has_passed_one && may_be_edited);
+                return Ok(if is_known { Some(self.tree(&snapshot.id).await?) } else { None });
+            }
+            let expired = snapshot.pruned_ancestor_tx_logs.iter().rev();
+            for (at, id) in [&snapshot.id].into_iter().chain(expired).enumerate() {
+                let gone = std::iter::successors(Some(id.clone()), |id| amended.remove(id));
+                for id in gone.skip(usize::from(at == 0)).collect::<Vec<_>>() {
+                    let [of_edit, of_run] = [EDITS_COPIES, COPIES].map(|own| record_key(own, id.0));
+                    if copies.contains(&of_edit) {
+                        return Ok(self.own_snapshot(of_edit).await?.map(|(_, tree)| tree));
+                    }
+                    if copies.contains(&of_run) {
+                        return Ok(Some(last.tree.clone()).filter(|_| !may_be_edited));
+                    }
+                    // Gridshift 0.7.0 kept no copies.
+                    if at == 0
+                        && let Some((_, tree)) =
+                            self.own_snapshot(format!("snapshots/{id}")).await?
+                    {
+                        return Ok(Some(tree));
+                    }
+                    has_passed_one = true;
+                }
+            }
+        }
+        Ok(Some(last.tree.clone()).filter(|_| !may_be_edited))
     }
 
     /// `None` if no job has committed to the main branch, or nothing is left of its snapshot.
@@ -51,8 +102,11 @@ impl Repository<'_> {
             }
             let mut id = snapshot.id.clone();
             while let Some(replaced) = amended.remove(&id) {
-                if let Some(run) = self.run_in(record_key(COPIES, replaced.0)).await? {
-                    return Ok(Some(run));
+                // Gridshift 0.7.0 kept no copies.
+                for key in [record_key(COPIES, replaced.0), format!("snapshots/{replaced}")] {
+                    if let Some(run) = self.run_in(key).await? {
+                        return Ok(Some(run));
+                    }
                 }
                 id = replaced;
             }
@@ -111,13 +165,19 @@ impl Repository<'_> {
 
     /// The run whose snapshot is in the file `key`, if there is such a file and a job has made it.
     async fn run_in(self, key: String) -> Result<Option<LastRun>> {
+        let Some((Origin::Run(run), tree)) = self.own_snapshot(key).await? else { return Ok(None) };
+        Ok(Some(LastRun { run, tree }))
+    }
+
+    /// The snapshot in the file `key`, if there is such a file and Gridshift has made it.
+    async fn own_snapshot(self, key: String) -> Result<Option<(Origin, Tree)>> {
         let Some(file) = self.files.read(&key, self.max_file_bytes()).await? else {
             return Ok(None);
         };
         self.decode((&key, FileTypeBin::Snapshot), &file, |version, buffer| {
             let snapshot = deserialize_snapshot(version, buffer)?;
-            let Some(Origin::Run(run)) = Origin::of(&snapshot.metadata()?) else { return Ok(None) };
-            Ok(Some(LastRun { run, tree: Tree::of(&snapshot)? }))
+            let Some(origin) = Origin::of(&snapshot.metadata()?) else { return Ok(None) };
+            Ok(Some((origin, Tree::of(&snapshot)?)))
         })
     }
 }

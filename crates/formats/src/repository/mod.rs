@@ -22,6 +22,7 @@ mod protection;
 mod rechunked;
 mod references;
 mod result;
+mod same_values;
 mod spare_links;
 mod tip;
 mod verify;

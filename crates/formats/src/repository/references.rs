@@ -1,7 +1,7 @@
 //! Icechunk's manifests, which say where each chunk of an array lies.
 //!
 //! A manifest is named by the hash of what it holds. So a snapshot shares with its parent those that have
-//! not changed, and nothing is read to find that out. The name of a coordinate's manifest ends in random bytes,
+//! not changed. The name of a coordinate's manifest ends in random bytes,
 //! since a garbage collection may be about to delete an earlier one with the same labels. Icechunk has no place for a chunk's checksum, so
 //! those lie beside the manifest, in `__gridshift/checksums/`.
 
@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use futures::try_join;
-use gridshift_storage::{ChunkFile, Result};
+use gridshift_storage::{ChunkFile, Error, Result};
 use icechunk_format::{
     ChunkId, ChunkIndices, ManifestId, NodeId,
     format_constants::FileTypeBin,
@@ -125,9 +125,13 @@ fn digest_key(id: &ManifestId) -> String {
     checksums_key(id) + ".contents"
 }
 
+fn digest_of(values: &[u8]) -> Bytes {
+    Bytes::copy_from_slice(&xxh3_128(values).to_le_bytes())
+}
+
 impl Repository<'_> {
     /// Writes the manifest of some `chunks` of the array `node`, once their files have been seen. Does
-    /// neither if that manifest is `known`, and is there.
+    /// neither if that manifest is `known`, and is sound.
     pub(super) async fn write_manifest(
         self,
         node: &NodeId,
@@ -138,14 +142,15 @@ impl Repository<'_> {
         let has_files = chunks.values().any(|chunk| chunk.file(false).is_some());
         let id = if has_files { hash } else { coordinate_id(&hash, known) };
         let reference = ManifestRef { object_id: id.clone(), extents };
-        if let (1, Some(ChunkPayload::Inline(bytes))) =
-            (chunks.len(), chunks.values().next().map(|chunk| &chunk.payload))
+        if let Some(only) = chunks.values().next().filter(|_| chunks.len() == 1 && !has_files)
+            && let Some(digest) = self.payload_digest(&only.payload).await?
         {
-            self.files.write(&digest_key(&id), self.digest_of(bytes)).await?;
+            self.files.write(&digest_key(&id), digest).await?;
         }
         let key = format!("manifests/{id}");
         if let Some(info) = known.get(&id)
             && self.files.len(&key).await? == Some(info.size_bytes)
+            && Box::pin(self.is_sound(node, &reference, &chunks)).await?
         {
             return Ok((reference, info.clone()));
         }
@@ -177,9 +182,19 @@ impl Repository<'_> {
         Ok((reference, info))
     }
 
-    fn digest_of(self, chunk: &[u8]) -> Bytes {
-        let values = decompress(chunk, self.max_file_bytes());
-        Bytes::copy_from_slice(&xxh3_128(values.as_deref().unwrap_or(chunk)).to_le_bytes())
+    /// The [`Self::values_digest`] that was recorded for the manifest `id`.
+    pub(super) async fn recorded_digest(self, id: &ManifestId) -> Result<Option<Bytes>> {
+        self.files.read(&digest_key(id), size_of::<u128>() as u64).await
+    }
+
+    /// The checksums that were recorded for the manifest `id`, in up to `max_bytes`.
+    pub(super) async fn checksums_of(
+        self,
+        id: &ManifestId,
+        max_bytes: u64,
+    ) -> Result<Option<Vec<u64>>> {
+        let record = self.files.read(&checksums_key(id), max_bytes).await?;
+        Ok(record.map(|own| own.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect()))
     }
 
     /// A digest of the one chunk that `manifest` holds of the array `node`, however that is compressed.
@@ -189,8 +204,7 @@ impl Repository<'_> {
         node: &NodeId,
         manifest: &ManifestRef,
     ) -> Result<Option<Bytes>> {
-        let key = digest_key(&manifest.object_id);
-        if let Some(digest) = self.files.read(&key, size_of::<u128>() as u64).await? {
+        if let Some(digest) = self.recorded_digest(&manifest.object_id).await? {
             return Ok(Some(digest));
         }
         let chunk = self.read_manifest(node, manifest).await?.into_values().next();
@@ -200,6 +214,11 @@ impl Repository<'_> {
 
     /// Like [`Self::values_digest`], for any chunk.
     pub(super) async fn payload_digest(self, chunk: &ChunkPayload) -> Result<Option<Bytes>> {
+        Ok(self.values_in(chunk).await?.map(|values| digest_of(&values)))
+    }
+
+    /// The contents of `chunk`, decompressed if they are a zstd frame. `None` if they cannot be read.
+    pub(super) async fn values_in(self, chunk: &ChunkPayload) -> Result<Option<Bytes>> {
         let bytes = match chunk {
             ChunkPayload::Inline(bytes) => Some(bytes.clone()),
             ChunkPayload::Ref(file) => {
@@ -207,7 +226,23 @@ impl Repository<'_> {
             }
             _ => None,
         };
-        Ok(bytes.map(|bytes| self.digest_of(&bytes)))
+        Ok(bytes.map(|bytes| decompress(&bytes, self.max_file_bytes()).map_or(bytes, Bytes::from)))
+    }
+
+    /// Whether the file of `manifest` can be read, and holds these `chunks` of the array `node`.
+    async fn is_sound(
+        self,
+        node: &NodeId,
+        manifest: &ManifestRef,
+        chunks: &Chunks,
+    ) -> Result<bool> {
+        fn place<'a>(own: (&'a ChunkIndices, &'a Chunk)) -> (&'a ChunkIndices, &'a ChunkPayload) {
+            (own.0, &own.1.payload)
+        }
+        match self.read_manifest(node, manifest).await {
+            Err(Error::DamagedResult { .. }) => Ok(false),
+            read => Ok(read?.iter().map(place).eq(chunks.iter().map(place))),
+        }
     }
 
     /// The chunks of the array `node` that `manifest` holds.
@@ -229,10 +264,10 @@ impl Repository<'_> {
         };
         let key = format!("manifests/{}", manifest.object_id);
         let (within, count): (_, usize) = self.read((&key, FileTypeBin::Manifest), parse).await?;
-        let key = checksums_key(&manifest.object_id);
-        let checksums = self.files.read(&key, 8 * count as u64).await?.unwrap_or_default();
+        let checksums =
+            self.checksums_of(&manifest.object_id, 8 * count as u64).await?.unwrap_or_default();
         let with_checksum = |(position, index, payload): (usize, _, _)| {
-            let checksum = checksums.as_chunks().0.get(position).copied().map(u64::from_le_bytes);
+            let checksum = checksums.get(position).copied();
             (index, Chunk { payload, checksum: checksum.filter(|&checksum| checksum != 0) })
         };
         Ok(within.into_iter().map(with_checksum).collect())

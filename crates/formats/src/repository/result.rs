@@ -279,8 +279,9 @@ impl Repository<'_> {
         let (mut base, kept) = (last.tree.nodes, last.run.kept);
         let mut theirs = tip.tree.nodes.clone();
         for (path, node) in &mut theirs {
+            let planned = nodes.get(path).zip(coordinates.get(path));
             if let Some(written) = base.get(path).filter(|_| !kept.nodes.contains(path))
-                && self.is_rewritten_coordinate(written, node).await?
+                && Box::pin(self.is_rewritten_coordinate(written, node, planned)).await?
             {
                 node.node_data = written.node_data.clone();
             }
@@ -299,12 +300,18 @@ impl Repository<'_> {
     }
 
     /// Whether the coordinate that was `written` has `now` the same values in another manifest. xarray
-    /// writes all coordinates again when it adds an array.
+    /// writes all coordinates again when it adds an array. The old manifest may have been collected, so the
+    /// comparison is with the coordinate that is `planned` if that is the same, or else with a recorded digest.
     async fn is_rewritten_coordinate(
         self,
         written: &NodeSnapshot,
         now: &NodeSnapshot,
+        planned: Option<(&NodeSnapshot, &Chunks)>,
     ) -> Result<bool> {
+        if let Some((_, chunks)) = planned.filter(|(node, _)| have_same_values(written, node)) {
+            return Ok(manifests_of(written) != manifests_of(now)
+                && self.have_same_chunks(written, chunks, &self.chunks_of(now).await?).await?);
+        }
         let ([old], [new]) = (manifests_of(written), manifests_of(now)) else { return Ok(false) };
         if old == new || old.extents != new.extents || indices_in(&old.extents).nth(1).is_some() {
             return Ok(false);

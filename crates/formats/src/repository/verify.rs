@@ -14,7 +14,6 @@ use super::{
     Repository,
     last_run::LastRun,
     node::{have_same_values, manifests_of},
-    references::Chunks,
     tip::{Origin, Tip, Tree},
 };
 
@@ -86,18 +85,16 @@ impl Repository<'_> {
         Ok(written.is_empty())
     }
 
-    /// The arrays of the `last` run whose values others have changed since Gridshift's newest snapshot. If that
-    /// has expired and `may_be_edited`, nothing is known.
+    /// The arrays of the `last` run whose values others have changed since Gridshift's newest snapshot. Nothing
+    /// is known if that `may_be_edited` by 0.7.0, and has expired.
     async fn changed_by_others(
         self,
         tip: &Tip,
         last: &LastRun,
         may_be_edited: bool,
     ) -> Result<Vec<Problem>> {
-        let written = match tip.history.iter().find(|own| Origin::of(&own.metadata).is_some()) {
-            Some(newest) => &self.tree(&newest.id).await?,
-            None if may_be_edited => return Ok(Vec::new()),
-            None => &last.tree,
+        let Some(written) = Box::pin(self.last_written(tip, last, may_be_edited)).await? else {
+            return Ok(Vec::new());
         };
         let is_own =
             |path| last.tree.nodes.contains_key(path) && !last.run.kept.nodes.contains(path);
@@ -122,27 +119,12 @@ impl Repository<'_> {
         {
             return Ok(false);
         }
-        let (old, new) = match futures::try_join!(self.chunks_of(old), self.chunks_of(new)) {
+        match futures::try_join!(self.chunks_of(old), self.chunks_of(new)) {
             // The old manifests have been collected as garbage.
-            Err(Error::DamagedResult { .. }) => return Ok(true),
-            both => both?,
-        };
-        for (one, other) in old.values().zip(new.values()) {
-            let (one, other) = (&one.payload, &other.payload);
-            if one != other && self.payload_digest(one).await? != self.payload_digest(other).await?
-            {
-                return Ok(false);
-            }
+            Err(Error::DamagedResult { .. }) => Box::pin(self.matches_records(old, new)).await,
+            Err(error) => Err(error),
+            Ok((before, now)) => self.have_same_chunks(old, &before, &now).await,
         }
-        Ok(old.keys().eq(new.keys()))
-    }
-
-    async fn chunks_of(self, node: &NodeSnapshot) -> Result<Chunks> {
-        let mut chunks = Chunks::new();
-        for manifest in manifests_of(node) {
-            chunks.extend(self.read_manifest(&node.id, manifest).await?);
-        }
-        Ok(chunks)
     }
 
     /// How many files `tree` names, and what is wrong with them.

@@ -135,6 +135,8 @@ impl Destination {
             }
             Box::pin(self.prepare_masking(revision, &metadata, &changes)).await?;
             self.commit_revision(claim, base).await?;
+        } else {
+            Box::pin(self.check_may_be_finished(revision, &update, &documents)).await?;
         }
 
         self.revoke_moves(base).await?;

@@ -13,6 +13,7 @@ use std::{
     sync::Arc,
 };
 
+use bytes::Bytes;
 use object_store::{ObjectMeta, path::Path};
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
@@ -56,6 +57,11 @@ enum KeyState {
     Masked,
     New,
     Foreign,
+}
+
+/// The marker that `writer` stages. It `is_padded` where it would pass for an uncompressed chunk of its length.
+fn mask_bytes(writer: u64, is_padded: bool) -> Bytes {
+    [&marker(writer.into())[..], if is_padded { b"\n" } else { b"" }].concat().into()
 }
 
 impl Destination {
@@ -120,10 +126,8 @@ impl Destination {
     pub(super) async fn stage_markers(
         &self,
         revision: Revision,
-        mut files: Vec<&Staged>,
+        files: Vec<&Staged>,
     ) -> Result<()> {
-        // A marker would pass for the values of an uncompressed chunk of its own length.
-        files.retain(|file| file.len != MARKER_BYTES);
         let (record, folder) = (layout::masks(revision), &layout::metadata_staging(revision));
         if files.len() < 2 || self.client.len(&record).await?.is_some() {
             return Ok(());
@@ -131,7 +135,11 @@ impl Destination {
         // Only the markers of the recorded writer count, so none is staged again after its move.
         let writer: u64 = rand::random();
         let staged = each(&files, CONCURRENT_COMMIT_REQUESTS, |file| {
-            self.stage_in(folder, writer, ResultFile::new(&file.key, marker(writer.into())))
+            self.stage_in(
+                folder,
+                writer,
+                ResultFile::new(&file.key, mask_bytes(writer, file.len == MARKER_BYTES)),
+            )
         });
         staged.await?;
         self.create_record(&record, &writer).await.map(drop)
@@ -157,13 +165,13 @@ impl Destination {
         let Some(writer) = self.read_record::<u64>(&layout::masks(revision)).await? else {
             return Ok(());
         };
-        let (folder, checksum) =
-            (&layout::metadata_staging(revision), xxh3_64(&marker(writer.into())));
+        let folder = &layout::metadata_staging(revision);
         let keys: BTreeMap<_, _> =
             files.into_iter().map(|file| (xxh3_64(file.key.as_bytes()), &file.key)).collect();
         let as_marker = |child| {
             let ListedChild::Object { key: name, len } = child else { return None };
             let key = (*keys.get(&layout::key_hash_in(&name)?)?).clone();
+            let checksum = xxh3_64(&mask_bytes(writer, len > MARKER_BYTES));
             Some(Staged { key, writer, len, checksum })
                 .filter(|marker| layout::staged(folder, marker) == name)
         };

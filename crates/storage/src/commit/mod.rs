@@ -36,6 +36,7 @@ mod checkpoints;
 mod claim;
 pub(crate) mod client;
 mod close;
+mod copies;
 mod creation;
 mod delete;
 mod deleter;

@@ -30,7 +30,7 @@ pub(super) const BLANK: &str = r#"{"zarr_format":3,"node_type":"group","attribut
 /// How a *delete marker* begins: the object that takes a file's place while it is deleted from a bucket,
 /// or is [masked](super::masking).
 const MARKER_PREFIX: &str = "Gridshift is deleting this object. ";
-/// The prefix is followed by a random number, in hexadecimal.
+/// The prefix is followed by a random number, in hexadecimal. A mask may have one more byte.
 pub(super) const MARKER_BYTES: u64 = MARKER_PREFIX.len() as u64 + 32;
 /// How often an object may change while it is looked at.
 const MAX_LOOKS: usize = 8;
@@ -217,7 +217,7 @@ impl Destination {
         stated: Option<u64>,
         expected: Expected<'_>,
     ) -> Result<Option<Found>> {
-        if seen.size == MARKER_BYTES {
+        if (MARKER_BYTES..=MARKER_BYTES + 1).contains(&seen.size) {
             let Some(bytes) = self.client.read_version(key, &seen, 0..seen.size).await? else {
                 return Ok(None);
             };

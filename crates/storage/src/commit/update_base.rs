@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    BOOKKEEPING, Destination, MetadataFormat, UnknownGaps,
+    BOOKKEEPING, Destination, MetadataFormat, Staged, UnknownGaps,
     client::{CONCURRENT_COMMIT_REQUESTS, each, listing::ListedChild},
     ownership::{Documents, Expected, Found},
     records::layout::{self, Revision},
@@ -84,7 +84,7 @@ impl Destination {
         if self.repository().is_some() {
             return Ok(());
         }
-        self.check_has_no_other_nodes(written).await?;
+        self.check_has_no_other_nodes(written, &[]).await?;
         let new: &BTreeSet<_> =
             &update.metadata.iter().map(|file| (&*file.key, file.checksum)).collect();
         let all: Vec<_> = written.all().collect();
@@ -96,6 +96,24 @@ impl Destination {
             now.map(|bytes| xxh3_64(&bytes)).is_none_or(is_known).then_some(()).ok_or_else(changed)
         });
         checks.await.map(drop)
+    }
+
+    /// Refuses to finish the interrupted `update` that makes `revision` while the result has an array that
+    /// another program has added since (journal 3400). The base has the documents that were `written`.
+    pub(super) async fn check_may_be_finished(
+        &self,
+        revision: Revision,
+        update: &UpdateRecord,
+        written: &Documents<'_>,
+    ) -> Result<()> {
+        // An edit checks no base, and nor did an update of 0.7.0.
+        let is_update = update.checked_base.is_some()
+            || update.answers_version == 0
+                && self.client.len(&layout::edit(revision)).await?.is_none();
+        if !is_update || self.repository().is_some() {
+            return Ok(());
+        }
+        self.check_has_no_other_nodes(written, &update.metadata).await
     }
 
     /// The newest committed revision. Refuses one to which another program has added
@@ -151,7 +169,7 @@ impl Destination {
             staged = self.staged_metadata(revision).await?;
         } else if history.incoming.is_none() {
             // xarray rewrites coordinates when it adds an array, so the array is the better explanation.
-            self.check_has_no_other_nodes(&written).await?;
+            self.check_has_no_other_nodes(&written, &[]).await?;
             self.check_is_as_written(&written).await?;
         }
         let (all, staged): (Vec<_>, _) = (written.all().collect(), &staged);
@@ -191,14 +209,21 @@ impl Destination {
         })
     }
 
-    /// Refuses a result in whose groups lies an array or a group that was not `written`.
-    async fn check_has_no_other_nodes(&self, written: &Documents<'_>) -> Result<()> {
+    /// Refuses a result in whose groups lies an array or a group that was not `written`, and is not among
+    /// the `incoming` documents.
+    async fn check_has_no_other_nodes(
+        &self,
+        written: &Documents<'_>,
+        incoming: &[Staged],
+    ) -> Result<()> {
         fn parent(key: &str) -> &str {
             key.rsplit_once('/').map_or("", |(folder, _)| folder)
         }
         let nodes: &BTreeSet<_> =
             &written.all().map(|(key, _)| parent(key)).chain([BOOKKEEPING]).collect();
         let groups = Vec::from_iter(nodes.iter().map(|node| parent(node)).collect::<BTreeSet<_>>());
+        let nodes: &BTreeSet<_> =
+            &nodes.iter().copied().chain(incoming.iter().map(|file| parent(&file.key))).collect();
         let is_unknown = |child| match child {
             ListedChild::Folder(folder) if !nodes.contains(folder.as_ref()) => Some(folder),
             _ => None,

@@ -2,8 +2,9 @@
 //! chunks were absent (journal 2600).
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Committed, Counts, Destination, records::layout::Revision};
+use super::{Committed, Counts, Destination, Manifest, records::layout::Revision};
 use crate::Result;
 
 /// By how much two equal shares may differ through rounding.
@@ -18,6 +19,12 @@ pub struct UnknownGaps {
     pub present_of_new: f64,
     /// Whether every step lacks as much, as over land, but for steps at the end that have no chunk yet.
     pub is_regular: bool,
+    /// Whether the base's first step lacks chunks now.
+    #[serde(default)]
+    pub lacks_tiles: bool,
+    /// Whether the base's last step has no chunk now.
+    #[serde(default)]
+    pub lacks_end: bool,
 }
 
 impl UnknownGaps {
@@ -35,15 +42,24 @@ impl UnknownGaps {
         let sum = |all: &[Reading], label: &str| total(all.iter().filter(|own| own.label == label));
         let mut alike: Vec<_> =
             old.iter().map(|own| (sum(old, &own.label), sum(new, &own.label))).collect();
-        alike.retain(|((before, _), (now, _))| before.planned == now.planned);
-        let [before, now] = [old, new].map(|all| valid_share(total(all.iter()).0));
-        // A gap that has moved leaves the counts as they were, but not the result (journal 3015).
-        let is_kept = |&((before, old_files), (now, new_files)): &(_, _)| {
-            holds(valid_share(before), valid_share(now))
-                && (self.is_regular || u64::eq(&old_files, &new_files))
+        alike.retain(|(before, now)| before.counts.planned == now.counts.planned);
+        let [before, now] = [old, new].map(|all| valid_share(total(all.iter()).counts));
+        // A gap that has moved leaves the counts as they were, but not the result (journals 3015, 3404).
+        let is_kept = |(before, now): &(Reading, Reading)| {
+            let may_differ =
+                self.is_regular && (!self.lacks_end || now.counts.valid > before.counts.valid);
+            holds(valid_share(before.counts), valid_share(now.counts))
+                && (may_differ || before.files == now.files)
+        };
+        // Tiles that lack at every step were lacking before if one sub-shuffle has values in the same cells.
+        let has_same_cells = |(before, now): &(Reading, Reading)| {
+            before.counts.valid > 0
+                && (before.files == now.files
+                    || before.count_files != 0 && before.count_files == now.count_files)
         };
         // What has grown can only be compared if a fixed share of the stored elements is valid.
         alike.iter().all(is_kept)
+            && (!self.lacks_tiles || alike.is_empty() || alike.iter().any(has_same_cells))
             && (alike.len() == old.len()
                 || holds(before / self.present_of_old, now / self.present_of_new)
                 || self.is_regular && holds(before, now))
@@ -51,21 +67,34 @@ impl UnknownGaps {
 }
 
 /// A sub-shuffle that may have filled absent chunks.
+#[derive(Default)]
 struct Reading {
     label: String,
     counts: Counts,
-    /// The sum of the checksums of the files that it has written.
+    /// The [`checksums`] of the files that it has written.
     files: u64,
+    /// The same for the arrays that count each cell's valid values. A correction leaves those as they were.
+    count_files: u64,
 }
 
-/// The sums of the counts and of the [checksums](Reading::files) of `readings`.
-fn total<'a>(readings: impl Iterator<Item = &'a Reading>) -> (Counts, u64) {
-    let (mut counts, mut files) = (Counts::default(), 0_u64);
+/// The sum of `readings`.
+fn total<'a>(readings: impl Iterator<Item = &'a Reading>) -> Reading {
+    let mut sum = Reading::default();
     for reading in readings {
-        counts += reading.counts;
-        files = files.wrapping_add(reading.files);
+        sum.counts += reading.counts;
+        sum.files = sum.files.wrapping_add(reading.files);
+        sum.count_files = sum.count_files.wrapping_add(reading.count_files);
     }
-    (counts, files)
+    sum
+}
+
+/// A digest of those files of `manifest` whose keys contain `part`. It changes if two are exchanged.
+fn checksums(manifest: &Manifest, part: &str) -> u64 {
+    let files = manifest.files.iter().chain(&manifest.references);
+    let files = files.filter(|file| file.key.contains(part));
+    files
+        .map(|file| xxh3_64_with_seed(file.key.as_bytes(), file.checksum))
+        .fold(0, u64::wrapping_add)
 }
 
 fn valid_share(counts: Counts) -> f64 {
@@ -78,10 +107,9 @@ impl Destination {
         let limits = self.contents_of_other(revision).await?.limits;
         let counts = |_, read: Result<Committed>| {
             let manifest = read?.manifest;
-            let checksums =
-                manifest.files.iter().chain(&manifest.references).map(|file| file.checksum);
-            let files = checksums.fold(0, u64::wrapping_add);
-            let reading = Reading { label: manifest.label, counts: manifest.counts, files };
+            let (files, count_files) = (checksums(&manifest, ""), checksums(&manifest, "_count/"));
+            let reading =
+                Reading { label: manifest.label, counts: manifest.counts, files, count_files };
             Ok(manifest.may_have_filled.then_some(reading))
         };
         self.map_manifests(revision, &limits, counts).await
@@ -92,7 +120,7 @@ impl Destination {
         let Some(id) = self.claim_id().await? else { return Ok(Counts::default()) };
         let history = self.history(id).await?;
         let all = self.filling_sub_shuffles(history.incoming.unwrap_or(history.current)).await?;
-        Ok(total(all.iter()).0)
+        Ok(total(all.iter()).counts)
     }
 
     /// Refuses the complete `revision` unless its counts show that `base` had the `gaps` too.
@@ -120,23 +148,34 @@ mod tests {
     use super::*;
 
     /// Whether an update goes on, if a year had and has so many valid values of so many, and other results.
-    fn goes_on(is_regular: bool, years: [(u64, u64); 2]) -> bool {
+    /// The same tiles lack at every step.
+    fn goes_on(years: [(u64, u64); 2]) -> bool {
         let [old, new] = [0, 1].map(|at| {
             let counts = Counts { valid: years[at].0, planned: years[at].1, ..Counts::default() };
-            [Reading { label: "2020".into(), counts, files: at as u64 }]
+            [Reading { counts, files: at as u64, ..Reading::default() }]
         });
-        UnknownGaps { present_of_old: 0.75, present_of_new: 0.75, is_regular }.are_old(&old, &new)
+        let (present_of_old, present_of_new) = (0.75, 0.75);
+        let (is_regular, lacks_tiles, lacks_end) = (true, true, false);
+        let gaps =
+            UnknownGaps { present_of_old, present_of_new, is_regular, lacks_tiles, lacks_end };
+        gaps.are_old(&old, &new)
+    }
+
+    #[test]
+    fn a_tile_that_is_lost_at_every_step_is_noticed_although_another_has_come() {
+        assert!(!goes_on([(300, 400), (300, 400)]));
+        assert!(!goes_on([(200, 400), (300, 400)]));
     }
 
     #[test]
     #[should_panic(expected = "the loss is missed")]
-    fn a_tile_that_is_lost_at_every_step_is_noticed_although_another_has_come() {
-        assert!(!goes_on(true, [(300, 400), (300, 400)]), "the loss is missed");
+    fn so_it_is_if_the_only_period_has_grown() {
+        assert!(!goes_on([(300, 400), (600, 800)]), "the loss is missed");
     }
 
     #[test]
     #[should_panic(expected = "it is refused")]
     fn a_year_may_grow_by_steps_with_fewer_valid_values() {
-        assert!(goes_on(true, [(300, 400), (550, 800)]), "it is refused");
+        assert!(goes_on([(300, 400), (550, 800)]), "it is refused");
     }
 }

@@ -8,12 +8,12 @@ mod run;
 mod summary;
 mod trace;
 
-use std::time::Duration;
+use std::{path::Path, time::Duration};
 
 use anyhow::{Result, anyhow, bail};
 use clap::Args;
 use gridshift_cluster::{Client, JobId, JobState, JobStatus, Submitted};
-use gridshift_storage::Location;
+use gridshift_storage::{Location, OsStores};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -62,7 +62,12 @@ impl WaitCommand {
         let ending =
             follow(&client, Nodes::Shared, never_withdrawn, &CancellationToken::new(), output)
                 .await;
-        Ok(conclude(&explain_lost_job(ending, &dest).await?, output))
+        let mut status = explain_lost_job(ending, &dest).await?;
+        // This command may have no credentials for a bucket.
+        if dest.as_path().is_some() && Path::new(&status.dest).is_absolute() {
+            show_in_groups_above(&dest, &mut status).await;
+        }
+        Ok(conclude(&status, output))
     }
 }
 
@@ -147,6 +152,13 @@ async fn follow(
         ));
     }
     Ok(status)
+}
+
+/// Makes the consolidated metadata of the groups above `dest` show the result of a job that has committed.
+async fn show_in_groups_above(dest: &Location, status: &mut JobStatus) {
+    if status.state == JobState::Committed && !status.sink {
+        status.warnings.extend(gridshift_formats::consolidate_above(&OsStores, dest).await);
+    }
 }
 
 /// Reports how a job ended.

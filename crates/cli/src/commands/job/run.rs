@@ -14,6 +14,7 @@ use super::{
     netcdf::{NetCdfWriter, is_netcdf},
     overwrite::{Overwrite, discard},
     renames::Renamer,
+    show_in_groups_above,
     summary::{JobOutput, print_files},
     trace::{self, TraceFile},
 };
@@ -166,7 +167,13 @@ impl RunCommand {
         } else if runner.args.staging {
             Ok(conclude(&runner.run_in_staging(submission, &runner.args.replaces).await?, output))
         } else {
-            Ok(conclude(&runner.run(submission, Vec::new()).await?, output))
+            let dest = submission.dest.clone();
+            let mut status = runner.run(submission, Vec::new()).await?;
+            // The client of a cluster may have no credentials for a bucket.
+            if dest.as_path().is_some() || runner.args.cluster.is_none() {
+                show_in_groups_above(&dest, &mut status).await;
+            }
+            Ok(conclude(&status, output))
         }
     }
 }
@@ -211,7 +218,15 @@ impl Runner {
                 .note("DEST or the source has changed meanwhile, so the update starts again");
             status = self.run(submission.clone(), Vec::new()).await?;
         }
+        if submission.dest.as_path().is_some() || self.has_rights_of_nodes() {
+            show_in_groups_above(&submission.dest, &mut status).await;
+        }
         Ok(conclude(&status, self.output))
+    }
+
+    /// A holder of a token may have no access to DEST.
+    fn has_rights_of_nodes(&self) -> bool {
+        self.args.client.token().is_ok_and(|token| token.is_none() || self.args.cluster.is_none())
     }
 
     /// An update that was killed in its last step needs no source, so a refusal must not leave it half installed.
@@ -220,15 +235,14 @@ impl Runner {
             let format = gridshift_formats::metadata_format();
             anyhow::Ok(Box::pin(destination(dest)?.finish_committed_update(format)).await?)
         };
-        // A holder of a token may have no access to DEST. That cluster finishes its own updates.
-        if self
-            .args
-            .client
-            .token()
-            .is_ok_and(|token| token.is_none() || self.args.cluster.is_none())
+        // A cluster with tokens finishes its own updates.
+        if self.has_rights_of_nodes()
             && unless_stopped(&self.stop, finishing).await.unwrap_or(false)
         {
             self.output.note("an earlier update, which was interrupted, is now finished");
+            for warning in gridshift_formats::consolidate_above(&OsStores, dest).await {
+                print_stderr(format_args!("warning: {warning}"));
+            }
         }
     }
 
@@ -250,6 +264,7 @@ impl Runner {
         if status.state == JobState::Committed {
             status.warnings.extend(overwrite.finish(status.id.0, self.renamer()).await?);
         }
+        show_in_groups_above(&submission.dest, &mut status).await;
         Ok(conclude(&JobStatus { dest, ..status }, self.output))
     }
 

@@ -23,6 +23,7 @@ pub(crate) mod format;
 #[cfg(test)]
 mod fuzz;
 mod group_coordinates;
+pub(crate) mod groups_above;
 pub(crate) mod hierarchy;
 pub(crate) mod metadata;
 pub(crate) mod read_back;

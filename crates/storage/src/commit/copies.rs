@@ -1,0 +1,58 @@
+//! Reading and replacing the documents of a group that no job has written, and that holds a DEST.
+
+use bytes::Bytes;
+use object_store::path::Path;
+
+use super::{
+    BOOKKEEPING, Destination,
+    client::{listing::ListedChild, place::replacing},
+};
+use crate::Result;
+
+/// The largest such document. Only clients read them.
+const MAX_DOCUMENT_BYTES: u64 = 1 << 30;
+/// How often a document is made anew, if other programs keep replacing it.
+const MAX_REWRITES: usize = 8;
+
+impl Destination {
+    /// The document at `key`, if there is one.
+    pub async fn document(&self, key: &str) -> Result<Option<Bytes>> {
+        self.client.read(&self.final_key(key)?, MAX_DOCUMENT_BYTES).await
+    }
+
+    /// The keys of the folders directly in `folder`, without that of the bookkeeping.
+    pub async fn folders_in(&self, folder: &str) -> Result<Vec<String>> {
+        let folder = if folder.is_empty() { Path::default() } else { self.final_key(folder)? };
+        let key = |child| match child {
+            ListedChild::Folder(key) if key.filename() != Some(BOOKKEEPING) => Some(key.into()),
+            _ => None,
+        };
+        self.client.list(&folder, u64::MAX, key).await
+    }
+
+    /// Replaces the document at `key` by what `change` makes of it, if anything. Callers take turns, with each
+    /// other and with edits.
+    pub async fn rewrite_document<F: Future<Output = Result<Option<Bytes>>>>(
+        &self,
+        key: &str,
+        change: impl Fn(Bytes) -> F,
+    ) -> Result<()> {
+        let path = &self.final_key(key)?;
+        let rewrite = async {
+            for _ in 0..MAX_REWRITES {
+                let Some((seen, _)) = self.client.describe(path).await? else { return Ok(()) };
+                let Some(old) = self.document(key).await? else { return Ok(()) };
+                let Some(new) = change(old.clone()).await? else { return Ok(()) };
+                if !self.client.is_file_system() {
+                    if self.client.put_if(path, &new, &replacing(&seen)).await? {
+                        return Ok(());
+                    }
+                } else if self.document(key).await? == Some(old) {
+                    return self.client.write(path, new).await;
+                }
+            }
+            Err(self.occupied("keeps being changed by others".into()))
+        };
+        Box::pin(self.with_edit_lock(rewrite)).await
+    }
+}

@@ -1,0 +1,110 @@
+"""A result that is a group of a store, of which xarray reads the root's consolidated metadata."""
+
+import json
+import math
+import os
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+import xarray as xr
+import zarr
+
+import gridshift as gs
+from support import gridshift, wait_until
+from support.data.archives import weather, write
+
+DATA = weather(12, (3, 4))
+EARLY = "--isel=time=0:4"
+pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata", "ignore:Object at")
+
+
+@pytest.fixture
+def source(tmp_path):
+    return write(DATA, tmp_path / "in.zarr", {})
+
+
+@pytest.fixture
+def root(tmp_path):
+    zarr.create_group(path := tmp_path / "archive.zarr")
+    return path
+
+
+def seen(root, group="daily"):
+    return xr.open_zarr(root, group=group, consolidated=True).t2m
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+@pytest.mark.parametrize("mode", ["update", "w", "a"])
+def test_each_group_above_shows_a_change(cluster, source, tmp_path, zarr_format, mode):
+    attrs = {"low": -math.inf, "fill": math.nan, "text": "NaN", "serial": 2**70}
+    root, t2m = tmp_path / "archive.zarr", gs.source(source).t2m
+    zarr.create_group(root, zarr_format=zarr_format, attributes=attrs).create_group("model")
+    how = {"cluster": cluster.location, "zarr_format": zarr_format}
+    t2m[:4].rename("t2m" if mode == "a" else "old").to_zarr(root / "model/daily", **how)
+    DATA.assign_attrs(attrs).to_zarr(root, group="model/daily2", zarr_format=zarr_format)
+    zarr.consolidate_metadata(root / "model")
+    (link := tmp_path / "link.zarr").symlink_to(root / "model/daily")
+
+    if mode == "a":
+        t2m[4:].to_zarr(link, append_dim="time", cluster=cluster.location)
+    else:
+        t2m.to_zarr(link, mode=mode, **how)
+
+    for group in (xr.open_zarr(root, group="model/daily"), xr.open_zarr(root / "model", "daily")):
+        assert list(group) == ["t2m"]
+        assert group.t2m.equals(DATA.t2m)
+    assert seen(root, "model/daily2").equals(DATA.t2m)
+    for group in (top := zarr.open_consolidated(root), top["model/daily2"]):
+        assert json.dumps({name: group.attrs[name] for name in attrs}) == json.dumps(attrs)
+    assert not (root / "__gridshift").exists()
+
+
+def test_a_root_that_does_not_list_the_group_is_left_alone(cluster, source, root):
+    zarr.consolidate_metadata(root)
+    before = (root / "zarr.json").read_bytes()
+    cluster.run(source, root / "daily", "--update")
+    assert (root / "zarr.json").read_bytes() == before
+
+
+def test_updates_of_several_groups_at_once_are_all_seen(cluster, source, root):
+    for group in (groups := "abcd"):
+        cluster.run(source, root / group, EARLY)
+    zarr.consolidate_metadata(root)
+    with ThreadPoolExecutor(len(groups)) as pool:
+        list(pool.map(lambda group: cluster.run(source, root / group, "--update"), groups))
+    assert all(seen(root, group).equals(DATA.t2m) for group in groups)
+
+
+def test_a_group_that_is_deleted_and_written_anew_is_seen(cluster, source, root):
+    cluster.run(source, root / "daily", EARLY)
+    zarr.consolidate_metadata(root)
+    gridshift("delete", root / "daily")
+    cluster.wait(cluster.submit(source, root / "daily"))
+    assert seen(root).equals(DATA.t2m)
+
+
+@pytest.mark.parametrize("how", ["--update", "--overwrite"])
+def test_a_root_in_a_bucket_shows_a_change(s3, source, how):
+    root = f"{s3.bucket()}/archive.zarr"
+    zarr.create_group(s3.path(root))
+    gridshift("run", source, f"{root}/daily", EARLY, env=s3.env)
+    zarr.consolidate_metadata(s3.path(root))
+    gridshift("run", source, f"{root}/daily", how, env=s3.env)
+    assert seen(s3.path(root)).equals(DATA.t2m)
+
+
+def test_a_root_that_cannot_be_written_is_named(cluster, source, root):
+    cluster.run(source, root / "daily", EARLY)
+    zarr.consolidate_metadata(root)
+    (root / "__gridshift").touch()
+    (warning,) = cluster.run(source, root / "daily", "--update")["warnings"]
+    assert f"consolidated metadata of {os.path.realpath(root)}" in warning
+
+
+@pytest.mark.xfail(reason="a job writes nothing outside its DEST", raises=AssertionError)
+def test_a_submitted_update_that_nobody_waits_for_is_seen(cluster, source, root):
+    cluster.run(source, root / "daily", EARLY)
+    zarr.consolidate_metadata(root)
+    job = cluster.submit(source, root / "daily", "--update")
+    wait_until(lambda: cluster.status(job)["state"] == "committed", "the update")
+    assert seen(root).equals(DATA.t2m)
