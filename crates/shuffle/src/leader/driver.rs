@@ -331,6 +331,9 @@ impl LeaderDriver {
             Ok((self.seal(inputs, receipts, &versions, &read_again).await?, versions))
         };
         match (computing.await, first_look.get()) {
+            (Err(Outcome::Failed(why)), listed) if why.kind == FailureKind::CorruptInput => {
+                Err(Box::pin(inputs.after_undecodable(why, listed)).await)
+            }
             (Err(outcome), Some(listed)) => {
                 Err(Box::pin(inputs.retry_if_replaced(outcome, listed)).await)
             }

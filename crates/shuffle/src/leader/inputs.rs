@@ -280,7 +280,7 @@ impl<'a> Inputs<'a> {
     }
 
     /// The outcome if this `input` has changed, or else several.
-    fn changed(&self, input: Option<usize>, since: &str, advice: &str) -> Outcome {
+    pub(super) fn changed(&self, input: Option<usize>, since: &str, advice: &str) -> Outcome {
         let name = input.map(|input| self.name(input as u32));
         let what = name
             .as_ref()

@@ -15,6 +15,7 @@ mod recheck;
 mod second_look;
 mod source_check;
 mod state;
+mod undecodable;
 mod update;
 
 pub(crate) use self::driver::LeaderDriver;

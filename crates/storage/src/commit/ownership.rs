@@ -179,6 +179,15 @@ pub(super) fn marker(number: u128) -> Bytes {
     format!("{MARKER_PREFIX}{number:032x}").into()
 }
 
+impl crate::ObjectReader {
+    /// Whether a marker has taken the place of the object `key`.
+    pub async fn is_marker(&self, key: &str) -> Result<bool> {
+        let start = crate::ByteSpan::Range(0..MARKER_PREFIX.len() as u64);
+        let Some(body) = self.get(key, start).await? else { return Ok(false) };
+        Ok(body.read().await? == MARKER_PREFIX.as_bytes())
+    }
+}
+
 impl Destination {
     /// Compares what lies at `key` with what is `expected` there.
     pub(super) async fn look(&self, key: &Path, expected: Expected<'_>) -> Result<Found> {
