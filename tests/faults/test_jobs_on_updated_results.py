@@ -1,4 +1,4 @@
-"""A job that reads a plain Zarr result during the last step of an update, which masks its chunks."""
+"""A job that reads a plain Zarr result in the last step of an update, which masks its chunks."""
 
 import pytest
 

@@ -668,6 +668,19 @@ def test_sharing_a_result_opens_none_of_its_earlier_stages(site, name):
     assert site.shell("ada", "rm", "-r", dest).returncode == 0
 
 
+def test_sharing_closes_the_earlier_stages_that_an_older_release_left_open(site):
+    months = gs.source(site.era)["t2m"].groupby("time.month")
+    plan = site.home / "older-anomaly.json"
+    plan.write_text(json.dumps((months - months.mean()).plan().logical_plan))
+    site.do("ada", "run", site.era, dest := site.ada / "older.zarr", f"--plan={plan}", "--update")
+    (kept,) = dest.glob("__gridshift/*/intermediate")
+    os.setxattr(kept, "system.posix_acl_access", os.getxattr(kept, "system.posix_acl_default"))
+
+    site.do("ada", "share", dest, "everyone")
+
+    assert site.readers(kept) == {"ada"}
+
+
 def test_overwriting_a_repository_lets_in_no_team_that_was_shut_out(site):
     (team := site.ada / "shut-out").mkdir()
     os.chown(team, -1, TEAM_GID)

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use super::{Destination, audience::Audience};
+use super::{Destination, audience::Audience, records::layout};
 use crate::{
     Error, Reader, Result, acl,
     fs::{OpenRoot, if_found},
@@ -29,6 +29,13 @@ impl Destination {
                 return Ok(false);
             }
             let folder = root.open_folder()?;
+            // Jobs up to 0.7.0 left the files of earlier stages open to all who may enter the result.
+            if let Some(stages) = if_found(root.enter(layout::intermediates(id).as_ref()))?
+                && let stages = stages.open_folder()?
+                && acl::was_made_private(&stages)?
+            {
+                acl::keep_only_writers(&stages)?;
+            }
             acl::set_readers(&folder, &readers, uid)?;
             // A deletion that cannot remove the folder leaves it to the next result.
             let is_same = has_claim()?;
