@@ -72,6 +72,9 @@ impl EditCommand {
             return Ok(dest.with_edit_lock(hold).await?);
         }
         dest.shut_out_repeaters().await?;
+        if Repository::of(&dest).is_some() {
+            dest.check_is_not_partly_deleted().await?;
+        }
         let answer = match (self.plan.map(read_patch).transpose()?, Repository::of(&dest)) {
             (None, Some(repository)) => json!(repository.edit_base().await?),
             (None, None) => json!(dest.edit_base_without(self.give_up.as_deref(), format).await?),

@@ -86,6 +86,17 @@ impl Destination {
         self.with_edit_lock(Box::pin(look)).await.map_err(|error| self.for_editors(error))
     }
 
+    /// Refuses a DEST whose deletion has begun, and will take any edit with it (journal 3449).
+    pub async fn check_is_not_partly_deleted(&self) -> Result<()> {
+        match self.claim_record().await {
+            Ok(Some(record)) if record.is_deleted => {
+                Err(Error::PartlyDeleted { dest: self.location().clone() })
+            }
+            Err(error) if error.is_transient() => Err(error),
+            _ => Ok(()),
+        }
+    }
+
     /// Replaces the advice to run an update, which is of no use to an edit.
     fn for_editors(&self, error: Error) -> Error {
         let Error::UnfinishedUpdate { problem, .. } = error else { return error };
