@@ -491,6 +491,12 @@ def test_a_further_coordinate_tells_apart_elements_with_one_date(store, other):
     xr.testing.assert_equal(store.write(late(data), **APPEND), data)
 
 
+def test_forecasts_may_overlap(store):
+    data = dated(label=DATA.time.values[[0, 1, 2, 3, 1, 2, 3, 4]], lead=[0, 24, 48, 72] * 2)
+    early(data).to_zarr(store.path)
+    xr.testing.assert_equal(store.write(late(data), **APPEND), data)
+
+
 def test_a_region_fills_the_coordinates_of_a_template(store):
     data = DATA.drop_vars(["lat", "lon"])
     data = data.assign_coords(height=data.t2m[0].drop_vars("time").fillna(0))
