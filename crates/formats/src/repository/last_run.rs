@@ -52,16 +52,17 @@ impl Repository<'_> {
     }
 
     /// What Gridshift has last committed to the main branch, whose `last` run is known, also if that has been
-    /// amended or has expired. `None` if the branch `may_be_edited`, and nothing is left of such an edit.
+    /// amended or has expired. `None` if the branch `may_be_edited`, and nothing is left of such an edit. The
+    /// `skipped` newest snapshots are left out.
     pub(super) async fn last_written(
         self,
-        tip: &Tip,
+        (tip, skipped): (&Tip, usize),
         last: &LastRun,
         may_be_edited: bool,
     ) -> Result<Option<Tree>> {
         let copies = self.files.keys_in(&format!("{BOOKKEEPING}/{COPIES}"), |_| true).await?;
         let (mut amended, mut has_passed_one) = (self.amendments(tip)?, false);
-        for snapshot in &tip.history {
+        for snapshot in &tip.history[skipped..] {
             if Origin::of(&snapshot.metadata).is_some() {
                 let is_known = !(has_passed_one && may_be_edited);
                 return Ok(if is_known { Some(self.tree(&snapshot.id).await?) } else { None });

@@ -23,6 +23,16 @@ const FOREIGN_WARNING: &str = "Another program has committed to this repository 
 const DISPLACED_WARNING: &str = "Another program has changed this repository while Gridshift committed, \
     and has displaced that commit. Gridshift's next write here puts it back.";
 
+fn differ_only_in_chunks(old: &NodeSnapshot, new: &NodeSnapshot) -> bool {
+    have_same_values(old, &NodeSnapshot { node_data: old.node_data.clone(), ..new.clone() })
+}
+
+impl LastRun {
+    fn has_written(&self, path: &String) -> bool {
+        self.tree.nodes.contains_key(path) && !self.run.kept.nodes.contains(path)
+    }
+}
+
 impl Repository<'_> {
     /// Adds to the `report` on the last job what is wrong with the main branch: it must hold that job's
     /// result, and every chunk must have its length and, if `deep`, its checksum.
@@ -49,6 +59,11 @@ impl Repository<'_> {
             {
                 report.warnings.push(FOREIGN_WARNING);
                 report.problems.extend(self.changed_by_others(&tip, last, is_set_aside).await?);
+                for key in Box::pin(self.changed_before_edits(&tip, last, since_run.len())).await? {
+                    if report.problems.iter().all(|known| known.key != key) {
+                        report.problems.push(Problem { key, kind: ProblemKind::Damaged });
+                    }
+                }
             }
             let (files, problems) = self.verify_tree(&tip.tree, deep).await?;
             report.files += files;
@@ -93,13 +108,12 @@ impl Repository<'_> {
         last: &LastRun,
         may_be_edited: bool,
     ) -> Result<Vec<Problem>> {
-        let Some(written) = Box::pin(self.last_written(tip, last, may_be_edited)).await? else {
+        let Some(written) = Box::pin(self.last_written((tip, 0), last, may_be_edited)).await?
+        else {
             return Ok(Vec::new());
         };
-        let is_own =
-            |path| last.tree.nodes.contains_key(path) && !last.run.kept.nodes.contains(path);
         let mut problems = Vec::new();
-        for (path, old) in written.nodes.iter().filter(|&(path, _)| is_own(path)) {
+        for (path, old) in written.nodes.iter().filter(|&(path, _)| last.has_written(path)) {
             let kind = match tip.tree.nodes.get(path) {
                 Some(new) if self.read_alike(old, new).await? => continue,
                 Some(_) => ProblemKind::Damaged,
@@ -110,13 +124,58 @@ impl Repository<'_> {
         Ok(problems)
     }
 
+    /// The arrays of the `last` run in which others have changed a chunk before an edit, and that still have it.
+    /// The history has so many snapshots `since_run` (journal 3450).
+    async fn changed_before_edits(
+        self,
+        tip: &Tip,
+        last: &LastRun,
+        since_run: usize,
+    ) -> Result<BTreeSet<String>> {
+        let is_ours = |at: usize| Origin::of(&tip.history[at].metadata).is_some();
+        let mut changed = BTreeSet::new();
+        for at in (1..since_run).filter(|&at| is_ours(at - 1) && !is_ours(at)) {
+            let Some(written) = self.last_written((tip, at), last, true).await? else { continue };
+            let theirs = self.tree(&tip.history[at].id).await?;
+            for (path, old) in written.nodes.iter().filter(|&(path, _)| last.has_written(path)) {
+                if let Some((other, now)) = theirs.nodes.get(path).zip(tip.tree.nodes.get(path))
+                    && self.has_kept_a_change([old, other, now]).await?
+                {
+                    changed.insert(format!("/{path}"));
+                }
+            }
+        }
+        Ok(changed)
+    }
+
+    /// Whether the node `now` has a chunk that `other` has changed in `old`. An array that `other` has also
+    /// extended or encoded anew is that program's.
+    async fn has_kept_a_change(self, [old, other, now]: [&NodeSnapshot; 3]) -> Result<bool> {
+        if have_same_values(old, other) || !differ_only_in_chunks(old, other) {
+            return Ok(false);
+        }
+        let all =
+            futures::try_join!(self.chunks_of(old), self.chunks_of(other), self.chunks_of(now));
+        let (mut before, theirs, now) = match all {
+            // Earlier manifests have been collected as garbage.
+            Err(Error::DamagedResult { .. }) => return Ok(false),
+            all => all?,
+        };
+        let is_kept = |index: &_| {
+            now.get(index).map(|own| &own.payload) == theirs.get(index).map(|own| &own.payload)
+        };
+        let mut kept = theirs.clone();
+        before.retain(|index, _| is_kept(index));
+        kept.retain(|index, _| is_kept(index));
+        Ok(!self.have_same_chunks(old, &before, &kept).await?)
+    }
+
     /// Whether the `new` node has the values of the `old`, even in other manifests or chunk files.
     async fn read_alike(self, old: &NodeSnapshot, new: &NodeSnapshot) -> Result<bool> {
         if have_same_values(old, new) {
             return Ok(true);
         }
-        if !have_same_values(old, &NodeSnapshot { node_data: old.node_data.clone(), ..new.clone() })
-        {
+        if !differ_only_in_chunks(old, new) {
             return Ok(false);
         }
         match futures::try_join!(self.chunks_of(old), self.chunks_of(new)) {
