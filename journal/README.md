@@ -1416,6 +1416,7 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [3447](3447-a-killed-correction-of-0-7-was-applied-twice.md) A correction that was killed under 0.7.0 was applied twice
 - [3448](3448-a-broken-connection-after-the-commit.md) One broken connection after the commit raised obstore's own error
 - [3449](3449-an-append-to-a-partly-deleted-repository.md) An append was confirmed in a repository that was partly deleted
+- [3450](3450-an-append-made-verify-pass-a-changed-repository.md) An append made `verify` pass a repository that another program had changed
 - [3480](3480-a-float32-label-in-a-comparison.md) An expression compared float32 labels in float64
 - [3481](3481-integers-with-an-empty-period.md) The extremes of integers overflowed though a period was empty
 - [3482](3482-beyond-the-range-of-nanoseconds.md) Dates near the ends of nanoseconds raised `OverflowError`
