@@ -8,6 +8,7 @@
 | 700062 | `sel(method="nearest")` refused text that is among the labels. | An equal label is the nearest. | `test_the_nearest_text_is_an_equal_one` |
 | 700163 | `to_netcdf` of variables with different times before 1582 ended in a `TypeError`. | Beside NaN, xarray decoded the padded bounds as NaT, so they were not known as cftime's. They are now decoded without the padding. | `test_a_netcdf_file_joins_periods_and_steps_before_1582` |
 | 701301 | `resample(time="W")` was refused for standard dates whose epoch lies over 292 years back. | Weeks went by whether xarray decodes without cftime. They go by the calendar. | `test_standard_dates_have_weeks_whatever_their_epoch` |
+| 710016 | `concat` of scalar steps ended in a `TypeError` if their labels were cftime's and their bounds NumPy's. | Both get one type before they are sent. | `test_dates_of_cftime_are_sent_with_bounds_of_numpy` |
 
 The programs now open only sources with steps of 700 hours with `time_overlaps="allow"`. Their draws and their excuses are as they were.
 

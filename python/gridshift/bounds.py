@@ -60,19 +60,23 @@ class Bounds:
         old, new, candidates = old.reshape(-1, 1), new.reshape(-1, 1), [self.pairs]
         if self.are_numbers != (new.dtype.kind in "iuf"):
             return None
+        is_displaced = False
         if self.are_numbers:
             moves = new.astype(float) - old
             turns = 360 * np.round(moves / 360)
             candidates.append(self.pairs + turns)
             if np.ptp((moves - moves[0] + 180) % 360) < 0.001:
                 candidates.append(self.pairs + moves)
+                is_displaced = abs(moves - turns).min() > self.rounding / 50
             if np.allclose(new, -old.astype(float)):
                 candidates.append(-self.pairs.astype(float))
-        for pairs in candidates:
+        for number, pairs in enumerate(candidates):
             with contextlib.suppress(TypeError):  # Such as dates of two calendars.
                 if (self._exclude(pairs, new) & ~self._exclude(self.pairs, old)).any():
                     continue
-                is_other_grid = pairs is self.pairs and self._may_label_other_cells(old, new)
+                if is_displaced and number < 2:  # Either the labels or the cells were misplaced.
+                    return None
+                is_other_grid = number == 0 and self._may_label_other_cells(old, new)
                 return None if is_other_grid else replace(self, pairs=pairs)
         return None
 

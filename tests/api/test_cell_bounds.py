@@ -254,3 +254,8 @@ def test_a_file_has_no_bounds_of_which_some_are_unknown(names, tmp_path):
     stored = xr.load_dataset(*wider.to_netcdf(tmp_path / "out.nc"))
     assert ("bounds" in stored.lat.attrs, "lat_bnds" in stored) == (False, False)
     assert "lon_bnds" in stored
+
+
+@pytest.mark.parametrize("lon", ["ds.lon + 5", "(ds.lon + 185) % 360 - 180"])
+def test_a_grid_that_is_displaced_within_its_cells_has_no_bounds(lon, names):
+    assert "lon_bnds" not in names["ds"].assign_coords(lon=eval(lon, names))

@@ -64,3 +64,24 @@ def test_a_generator_that_the_function_only_holds_is_left_alone():
     held = np.random.default_rng(1)
     gridshift.source(X).reduce(lambda values, axis, model: values.max(axis), "time", model=[held])
     assert held.random() == np.random.default_rng(1).random()
+
+
+@pytest.mark.parametrize("kind", HELD)
+def test_replicates_differ_though_the_trial_draws_nothing(kind):
+    draw = drawing(kind)
+
+    def of_zeros(values, axis):
+        return values.max(axis) if values.any() else draw(values)
+
+    x = gridshift.source(X * 0)
+    assert_all_differ([x.reduce(of_zeros, "time").values for _ in range(3)])
+
+
+def test_a_function_without_a_trial_finds_its_result_current(tmp_path):
+    X.to_netcdf(tmp_path / "in.nc")
+    x, held = gridshift.source(tmp_path / "in.nc").x, np.random.RandomState(1)
+    options = {"version": 1, "memory": "1GB", "dtype": "f8", "per_cell": True}
+    model = gridshift.function(lambda values, axis, model: values.max(axis), **options)
+    for _ in range(2):
+        x.reduce(model, "time", model=held).to_zarr(tmp_path / "out")
+    assert held.random() == np.random.RandomState(1).random()

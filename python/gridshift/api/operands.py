@@ -103,6 +103,8 @@ def _holding_bounds(name: str, coordinate: AnyVariable, bounds: Bounds) -> Varia
     labels, pairs, of_both = coordinate.values, bounds.pairs, dict[str, Any]()
     if not bounds.are_numbers:  # CF gives dates and their bounds the same units.
         check_labels_are_alike(coordinate)
+        if date_type := label_notes.common_date_type(labels, pairs):
+            labels, pairs = (label_notes.as_dates(own, date_type) for own in (labels, pairs))
         together = np.column_stack([labels.ravel(), pairs])
         numbers, of_both = _encoded(
             name, PlainVariable((name,), together.ravel(), {}, coordinate.encoding)

@@ -41,8 +41,10 @@ class Function:
     timeout_s: float = 3600
     dtype: DTypeLike | None = None
     per_cell: bool = False
-    _drawn_from: list[Any] = field(default_factory=list, init=False, repr=False, compare=False)
-    """The generators that are to be advanced. Each call of a method has a `Function` of its own."""
+    _held: list[tuple[Any, bool]] = field(
+        default_factory=list, init=False, repr=False, compare=False
+    )
+    """The generators sent, and whether a trial drew. Each call has a `Function` of its own."""
 
     def __call__(self, *args: Any, **kwargs: Any) -> Any:
         return self.func(*args, **kwargs)
@@ -106,8 +108,7 @@ class Function:
         pickled = self._pickled(functools.partial(adapters.located, adapter=adapter, labels=labels))
         blocks = comparison.blocks(sample, read_input()) if pickled.unfamiliar_packages else []
         self._check_behaves_alike(pickled, blocks)
-        if tried is None or tried.error or tried.draws:
-            self._drawn_from.extend(pickled.generators)
+        self._held.extend((own, bool(tried and tried.draws)) for own in pickled.generators)
         return {
             "name": self.name,
             "version": self.version,
@@ -121,8 +122,9 @@ class Function:
 
     def end_call(self) -> None:
         """Lets the next call draw other numbers. Until then, each `code` draws the same."""
-        generators.advance(self._drawn_from)
-        self._drawn_from.clear()
+        for own, draws in {id(own): (own, draws) for own, draws in self._held}.values():
+            (generators.advance if draws else generators.note_call)(own)
+        self._held.clear()
 
     def _identity(
         self, adapter: Any, pickled: pickling.Pickled, tried: trial.Trial | None

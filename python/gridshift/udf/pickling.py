@@ -26,7 +26,7 @@ import numpy as np
 import xarray as xr
 
 from gridshift.errors import RequestRefused
-from gridshift.udf import adapters, cells, packages, preparation
+from gridshift.udf import adapters, cells, generators, packages, preparation
 
 _MAX_PICKLE_CHARS = 900_000
 """The engine reads plans of up to 1 MiB."""
@@ -37,7 +37,7 @@ _MODULE_NAMES = ("__package__", "__file__")
 """What a function needs of its module, even if the module itself is not sent."""
 _IMPORT_STATE = ("__builtins__", "__loader__", "__spec__")
 _CACHED_FUNCTION = type(functools.cache(len))
-_SENT_MODULES = (adapters, cells, packages, preparation)
+_SENT_MODULES = (adapters, cells, generators, packages, preparation)
 """The parts of Gridshift that run in the nodes' children, which need not have it installed."""
 
 
@@ -82,7 +82,9 @@ def _dumps(
     adapter: Any, setup: Any, environment: Mapping[str, str | None] | None, loads_arrays: bool
 ) -> Pickled:
     # A first pass finds the packages, which decide what comes before and after the adapter.
-    imported = _Pickler(io.BytesIO(), loads_arrays=False).dump_by_value((adapter, setup)).imported
+    first = _Pickler(io.BytesIO(), loads_arrays=False).dump_by_value((adapter, setup))
+    imported, held = first.imported, generators.holders_of_state(first.generators)
+    repeats = [(own, count) for own in held if (count := generators.earlier_calls(own))]
     versions = {name: version for name in sorted(imported) if (version := packages.version(name))}
     required, unfamiliar = packages.with_required(imported), packages.unfamiliar(imported)
     # Only the names of the user's other variables are sent.
@@ -93,14 +95,15 @@ def _dumps(
         _Call(packages.check, versions),
         _Call(preparation.set_environment, environment or {}),
         _Call(preparation.prepared, adapter, *settings, sorted(unsent), unfamiliar),
+        *(_Call(generators.advance, *repeat) for repeat in repeats),
     )
     pickler = _Pickler(inner := io.BytesIO(), loads_arrays)
-    pickler.dump_by_value(_Call(operator.getitem, steps, -1))
+    pickler.dump_by_value(_Call(operator.getitem, steps, 2))
     outer = pickle.dumps((sys.version_info[:2], pickler.source_lines, inner.getvalue()))
     loaded = (name for name in packages.WITH_CONSTANTS if name in sys.modules)
     compared = [*unfamiliar, *(name for name in loaded if name.partition(".")[0] in imported)]
     text = base64.b64encode(zlib.compress(outer)).decode()
-    return Pickled(text, unfamiliar, compared, required, pickler.generators)
+    return Pickled(text, unfamiliar, compared, required, held)
 
 
 class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
