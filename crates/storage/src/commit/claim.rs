@@ -43,6 +43,8 @@ pub struct Claim {
     pub id: u64,
     /// How many jobs ran in this DEST before this one.
     pub generation: u32,
+    /// The job that has this generation, if it must check that. A restored DEST gives the number out again.
+    pub job: Option<u64>,
     /// The revision of the result that the job writes or resumes.
     pub revision: u32,
     /// The largest manifests that the job will read from DEST.

@@ -50,7 +50,11 @@ impl Destination {
         note: Bytes,
         format: &dyn MetadataFormat,
     ) -> Result<Vec<ManifestSummary>> {
-        self.check_claim_has(claim.id, &layout::generation(claim.id, claim.generation)).await?;
+        if claim.job.is_some() {
+            self.check_is_ours(claim).await?;
+        } else {
+            self.check_claim_has(claim.id, &layout::generation(claim.id, claim.generation)).await?;
+        }
         self.client.write(&layout::closed(claim), note).await?;
         let revision = Revision::of(claim);
         let unswept = self.abort_open_slots(claim).await?;

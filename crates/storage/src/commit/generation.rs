@@ -1,6 +1,6 @@
 //! The generations of a claim: the numbers by which later jobs in a DEST fence off earlier ones.
 
-use futures::TryFutureExt;
+use futures::{TryFutureExt, try_join};
 
 use super::{
     Claim, Destination,
@@ -8,7 +8,7 @@ use super::{
     client::{CONCURRENT_COMMIT_REQUESTS, each, listing::ListedChild},
     records::{envelope, layout, limits::MAX_GENERATIONS},
 };
-use crate::{Error, Result};
+use crate::{Error, Fence, Result};
 
 /// The largest generation record that is read. A true one holds only a job's id.
 const MAX_GENERATION_BYTES: u64 = 256;
@@ -42,11 +42,23 @@ impl Destination {
     /// Records whether the complete job of `claim` `has_passed` its final check, and returns the verdict that
     /// stands, which is the first. So no coordinator fails a job whose result a paused one may still make visible.
     pub async fn record_verdict(&self, claim: Claim, has_passed: bool) -> Result<bool> {
-        self.check_claim(claim.id).await?;
+        self.check_is_ours(claim).await?;
         let ours = if has_passed { envelope::encode(&true) } else { bytes::Bytes::new() };
         let standing =
             self.client.create(&layout::checked(claim), ours, MAX_GENERATION_BYTES).await?;
         Ok(!standing.is_empty())
+    }
+
+    /// Like [`Self::check_claim`], and also fails if another job has the generation of `claim`, as
+    /// after DEST was restored from a backup (journal 3604).
+    pub(super) async fn check_is_ours(&self, claim: Claim) -> Result<()> {
+        let Some(job) = claim.job else { return self.check_claim(claim.id).await };
+        let key = layout::generation(claim.id, claim.generation);
+        let ((), holder) =
+            try_join!(self.check_claim(claim.id), self.client.read(&key, MAX_GENERATION_BYTES))?;
+        (holder == Some(envelope::encode(&job)))
+            .then_some(())
+            .ok_or_else(|| self.fenced(Fence::Wiped))
     }
 
     /// The generation that `job` already has, or else the first free one.

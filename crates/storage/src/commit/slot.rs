@@ -80,7 +80,7 @@ impl Destination {
         }
         self.client.write(&slot.intent(), Bytes::new()).await?;
         let (content, fence, ()) =
-            try_join!(self.read_slot(slot, limits), self.fence(claim), self.check_claim(claim.id))?;
+            try_join!(self.read_slot(slot, limits), self.fence(claim), self.check_is_ours(claim))?;
         let content = match (content, fence) {
             // The job's cleanup may be over already, so this leader must remove its own intent.
             (SlotContent::Nothing, Some(_)) => self.abort(slot, limits).await?,

@@ -290,7 +290,7 @@ impl Acceptor {
             let secret = [0; 2].map(|zero| {
                 if checked.is_confined() { context.scope.host().random() } else { zero }
             });
-            Some(Claim { inode, secret, ..claim })
+            Some(Claim { job: Some(id.0), inode, secret, ..claim })
         };
         let term = context.lease.term();
         let record = JobRecord {
