@@ -39,3 +39,23 @@ def test_the_open_job_adds_nothing_to_a_later_update(new_cluster, tmp_path, name
         second.wait(maxima)
     assert gs.open(dest).t2m.equals(VALUES.t2m.resample(time="YS").max())
     assert gridshift("verify", dest)["complete"]
+
+
+@pytest.mark.parametrize("name", ["out.zarr", "out.icechunk"])
+def test_the_open_job_leaves_the_restored_result_whole(new_cluster, tmp_path, name):
+    source, dest = write(VALUES, tmp_path / "in", {"time": 365}), tmp_path / name
+    update = (source, dest, "--by=year", "--update")
+    gridshift("run", *update, "--reduce=min")
+    shutil.copytree(dest, backup := tmp_path / "backup")
+    cluster = new_cluster(1)
+    with Held(source / "t2m/c/2/0/0"):
+        means = cluster.submit(*update, "--reduce=mean")
+        cluster.kill()
+    shutil.rmtree(dest)
+    backup.rename(dest)
+
+    cluster.add(1)
+    cluster.wait(means, status=1)
+
+    assert gridshift("verify", dest)["complete"]
+    assert gs.open(dest).t2m.equals(VALUES.t2m.resample(time="YS").min())

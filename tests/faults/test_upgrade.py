@@ -47,6 +47,28 @@ ALIKE = {
 """Pairs of requests with one `history`."""
 
 
+ROLLING = {"XTIME": "x=200", "name": "x=200", "x": "time=year", "start": "x=200"}
+"""Coordinates of which a source can lose a label, each with the chunks of its result."""
+
+
+def rechunk_rolled(home: Path, coordinate: str, shift: int, *options, **expected):
+    """Writes the source anew, with the labels of `coordinate` moved on by `shift`."""
+    days = xr.date_range("2003-01-01", periods=1100)
+    labels = {
+        "XTIME": {"XTIME": ("time", days + np.timedelta64(365 * shift, "D"))},
+        "name": {
+            "time": days,
+            "name": ("x", np.array([f"S{n + shift}" for n in range(200)], object)),
+        },
+        "x": {"time": days, "x": np.arange(200) + shift},
+        "start": {"start": days[shift]},
+    }[coordinate]
+    data = xr.Dataset({"t": (("time", "x"), np.ones((1100, 200)))}, labels)
+    data.to_zarr(source := home / "rolling", mode="w", consolidated=False)
+    request = (source, home / f"rolled-{coordinate}", "--var=t", f"--chunks={ROLLING[coordinate]}")
+    return gridshift("run", *request, *options, **expected)
+
+
 def maxima_of(selection):
     return selection(gs.source(SOURCE)).resample(time="YS").max()
 
@@ -86,6 +108,9 @@ def record(home: Path):
         lazy.resample(time="YS").quantile(0.9).plan().save(machine / "python-p90.json")
         lazy.weighted(lazy).mean("lat").plan().save(machine / "python-weighted.json")
         lazy.interp(lat=HALFWAY).plan().save(machine / "python-interp.json")
+        for coordinate in ROLLING:
+            rechunk_rolled(machine, coordinate, 0)
+        shutil.rmtree(machine / "rolling")
         for name, (selection, _) in ALIKE.items():
             maxima_of(selection).to_zarr(machine / name)
         gridshift("run", SOURCE, machine / "p_{year}.nc", "--sel=time=2000", *PERCENT)
@@ -271,6 +296,17 @@ def test_a_result_is_computed_again_only_by_its_own_request(machine, name):
 
     maxima_of(own).to_zarr(dest)
     assert "Gridshift 0.7.0" not in gs.open(dest).attrs["history"]
+
+
+@TRUSTED
+@pytest.mark.parametrize("coordinate", ROLLING)
+def test_a_first_update_drops_no_label_that_the_source_has_lost(machine, coordinate):
+    before = tree_hashes(dest := machine / f"rolled-{coordinate}")
+    refusal = rechunk_rolled(machine, coordinate, 1, "--update", status=2)["error"]
+    assert f"lose data: it has {coordinate} = " in refusal
+    assert tree_hashes(dest) == before
+
+    assert rechunk_rolled(machine, coordinate, 0, "--update")["state"] == "committed"
 
 
 @TRUSTED

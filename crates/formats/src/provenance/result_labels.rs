@@ -1,10 +1,22 @@
 //! Comparing the labels of a stored result with those of its update, where no exact coverage is recorded.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use gridshift_grid::Labels;
 use gridshift_storage::{Location, StoreProvider};
 
-use super::{PlannedResult, label_set::LabelSet, runs::Runs, sources::Sources};
-use crate::{CatalogQuery, Result, cf::labels, open_catalog, zarr::write::views};
+use super::{
+    PlannedResult,
+    label_set::LabelSet,
+    runs::Runs,
+    sources::{MAX_AUXILIARY_LABELS, Sources, read_labels},
+};
+use crate::{
+    Catalog, CatalogQuery, Coordinate, Result, cf::labels, open_catalog, zarr::write::views,
+};
+
+/// How many of an update's groups are looked for in the result.
+const MAX_TRIED_GROUPS: usize = 8;
 
 /// Describes a label that the result at `dest` would lose, unless every source with that coordinate has it.
 pub(super) async fn first_loss(
@@ -12,16 +24,9 @@ pub(super) async fn first_loss(
     dest: &Location,
     (planned, sources): (&PlannedResult<'_>, &Sources<'_>),
 ) -> Result<Option<String>> {
-    let query = CatalogQuery { access: planned.access.clone(), ..CatalogQuery::default() };
-    let result = match open_catalog(stores, dest, &query).await {
-        Ok(result) => result,
-        Err(error) if error.is_transient() => return Err(error),
-        // No reader can open it either, or it has a group for each period, whose steps are recorded.
-        Err(_) => return Ok(None),
-    };
-    for (name, old) in
-        result.dataset().labels.iter().filter(|(name, old)| old.count() > 0 && *name != "quantile")
-    {
+    let Some(result) = open_result(stores, dest, planned).await? else { return Ok(None) };
+    let all = identifying_labels(&*result, sources).await?;
+    for (name, old) in all.iter().filter(|(name, old)| old.count() > 0 && *name != "quantile") {
         let set = LabelSet::new(name, old, &Runs::of(0..old.count()));
         let (mut stays, mut is_written) = (vec![false; old.count() as usize], false);
         for coordinate in planned
@@ -56,6 +61,52 @@ pub(super) async fn first_loss(
         }
     }
     Ok(None)
+}
+
+/// The result at `dest`, or one of its groups if it has one for each period. The steps of those are recorded,
+/// and their other labels are alike. `None` if no reader can open it either.
+async fn open_result(
+    stores: &dyn StoreProvider,
+    dest: &Location,
+    planned: &PlannedResult<'_>,
+) -> Result<Option<Box<dyn Catalog>>> {
+    let query = CatalogQuery { access: planned.access.clone(), ..CatalogQuery::default() };
+    let groups = planned.plan.groups().keys().filter(|name| !name.is_empty());
+    let groups = groups.take(MAX_TRIED_GROUPS).map(|name| dest.join(name));
+    for location in [dest.clone()].into_iter().chain(groups).collect::<Vec<_>>() {
+        match open_catalog(stores, &location, &query).await {
+            Ok(result) => return Ok(Some(result)),
+            Err(error) if error.is_transient() => return Err(error),
+            Err(_) => {}
+        }
+    }
+    Ok(None)
+}
+
+/// The indexes of `result`, and those of its other coordinates that identify elements of the `sources`.
+async fn identifying_labels(
+    result: &dyn Catalog,
+    sources: &Sources<'_>,
+) -> Result<BTreeMap<String, Labels>> {
+    let mut names = BTreeSet::new();
+    for variable in sources.variables.iter().filter(|variable| sources.is_data(variable)) {
+        for dim in variable.variable.dims.iter().map(|dim| Some(dim.as_str())).chain([None]) {
+            names.extend(sources.identifying(variable, dim).into_iter().map(|(name, _)| name));
+        }
+    }
+    let mut all = result.dataset().labels.clone();
+    for name in names {
+        let is_a_list = |own: &Coordinate| {
+            own.shape.len() <= 1 && own.shape.iter().all(|&len| len <= MAX_AUXILIARY_LABELS)
+        };
+        if !all.contains_key(name)
+            && result.coordinates().get(name).is_some_and(is_a_list)
+            && let Some(labels) = read_labels(result, name).await?
+        {
+            all.insert(name.into(), labels);
+        }
+    }
+    Ok(all)
 }
 
 /// The positions of the `old` labels, which make up `set`, that a source with the labels `now` has. The label of

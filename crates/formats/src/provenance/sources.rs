@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// The longest auxiliary coordinate that is read for its labels.
-const MAX_AUXILIARY_LABELS: u64 = 1 << 20;
+pub(super) const MAX_AUXILIARY_LABELS: u64 = 1 << 20;
 const MAX_ADDRESS_BYTES: usize = 200;
 
 /// Some elements of a variable, by their indices along each dimension.
@@ -319,7 +319,7 @@ impl<'a> Sources<'a> {
 }
 
 /// `None` if the coordinate `name` cannot be decoded. The request does not need it, so that is no error.
-async fn read_labels(catalog: &dyn Catalog, name: &str) -> Result<Option<Labels>> {
+pub(super) async fn read_labels(catalog: &dyn Catalog, name: &str) -> Result<Option<Labels>> {
     let Coordinate { shape, encoding, attributes, .. } = &catalog.coordinates()[name];
     match catalog.read_coordinate(name, &Region(shape.iter().map(|&len| 0..len).collect())).await {
         Ok(values) => Ok(labels::of_values(values, encoding.as_ref(), attributes).ok().flatten()),

@@ -72,6 +72,9 @@ impl Destination {
     /// one. Every leader must call this before anything is staged or committed.
     pub async fn open(&self, claim: Claim, sub_shuffle: u64) -> Result<Slot> {
         let (slot, limits) = (SlotId::new(claim, sub_shuffle), &claim.limits);
+        if claim.job.is_some() {
+            self.check_is_ours(claim).await?;
+        }
         if let Some(committed) = self.abort_earlier_slots(slot, limits).await?
             && !(self.needs_repair(&committed, limits).await?
                 && self.client.len(&slot.record()).await?.is_none())
@@ -80,7 +83,7 @@ impl Destination {
         }
         self.client.write(&slot.intent(), Bytes::new()).await?;
         let (content, fence, ()) =
-            try_join!(self.read_slot(slot, limits), self.fence(claim), self.check_is_ours(claim))?;
+            try_join!(self.read_slot(slot, limits), self.fence(claim), self.check_claim(claim.id))?;
         let content = match (content, fence) {
             // The job's cleanup may be over already, so this leader must remove its own intent.
             (SlotContent::Nothing, Some(_)) => self.abort(slot, limits).await?,
