@@ -8,6 +8,8 @@
 
 **Fix.** If one coordinate along the dimension holds sorted dates, an element is known by all those coordinates together, and may not be stored twice. An append is also refused if each of them is strictly sorted, and would no longer be. So a name, a run's start, a lead or a number that goes on tells apart elements with one date. CF's `featureType="point"` says that there are no steps, and settles the rest.
 
+A first version refused a third station, since any two are sorted (independent testing, t03). So order does not count in a store that has an index of time, or a coordinate with a `cf_role`, and fewer than four numbers count as telling elements apart.
+
 **Cost.** Late reports, or members with one date, need that attribute if their dates are all that labels them.
 
-**Tests.** `test_auxiliary_dates_are_appended_in_order` and the next.
+**Tests.** `test_auxiliary_dates_are_appended_in_order` and the four after it.

@@ -470,8 +470,8 @@ def dated(**others):
 
 @pytest.mark.parametrize(
     "data",
-    [dated(), dated(end=DATA.time.values + np.timedelta64(1, "D")), dated(step=np.arange(8))],
-    ids=["alone", "two dates", "a count"],
+    [dated(), dated(end=DATA.time.values + np.timedelta64(1, "D"))],
+    ids=["alone", "two dates"],
 )
 @pytest.mark.parametrize(
     ("stored", "new"), [([4, 5], [0, 1]), ([0], [0]), ([0, 1], [1, 2]), ([0, 1], [3, 2])], ids=str
@@ -489,6 +489,22 @@ def test_a_further_coordinate_tells_apart_elements_with_one_date(store, other):
     early(data).to_zarr(store.path)
     store.refuses("repeat the label", early(data), **APPEND)
     xr.testing.assert_equal(store.write(late(data), **APPEND), data)
+
+
+def test_a_count_of_the_steps_does_not_tell_them_apart(store):
+    (data := dated(step=np.arange(8))).isel(time=slice(2, 6)).to_zarr(store.path)
+    for steps in ([0, 1], [5, 6], [7, 6]):
+        store.refuses("label", data.isel(time=steps), **APPEND)
+    store.write(data.isel(time=[6, 7]), **APPEND)
+
+
+@pytest.mark.parametrize("has_time", [False, True])
+def test_stations_may_be_appended_in_any_order_of_their_dates(store, has_time):
+    data = DATA.drop_vars("lat").assign_coords(since=("lat", DATA.time.values[[1, 2, 0]]))
+    if not has_time:
+        data = data.isel(time=0, drop=True).assign_coords(number=("lat", [384, 865, 637]))
+    data.isel(lat=[0, 1]).to_zarr(store.path)
+    xr.testing.assert_equal(store.write(data.isel(lat=[2]), append_dim="lat"), data)
 
 
 def test_forecasts_may_overlap(store):

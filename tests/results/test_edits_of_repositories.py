@@ -6,7 +6,7 @@ import zarr
 import gridshift as gs
 from support import gridshift, tree_hashes
 from support.data.archives import weather, write
-from support.data.repositories import commit
+from support.data.repositories import commit, read
 
 DATA = weather(8, (3, 4))
 
@@ -29,9 +29,34 @@ def edit(tmp_path, dest, cluster):
     return edit
 
 
-def test_a_partly_deleted_repository_is_not_changed(edit, dest):
+def begin_to_delete(dest):
     with (dest / "__gridshift/claim.json").open("ab") as claim:
         claim.write(b"\0")  # The tombstone of a full volume.
+
+
+@pytest.mark.parametrize("has_foreign_commit", [False, True])
+def test_a_repeated_deletion_spares_what_was_committed_since(edit, dest, has_foreign_commit):
+    begin_to_delete(dest)
+    if has_foreign_commit:
+        with commit(dest) as store:
+            zarr.open_group(store).attrs["title"] = "Checked"
+        assert "another program has committed" in gridshift("delete", dest, status=2)["error"]
+    gridshift("delete", dest, *["--force"] * has_foreign_commit)
+    assert not (dest / "repo").exists()
+
+
+def test_updates_that_keep_an_added_variable_need_no_force_to_be_deleted(tmp_path, dest, cluster):
+    t2m = gs.source(write(DATA, tmp_path / "in.zarr", {"time": 2})).t2m
+    t2m[:4].to_zarr(dest, mode="update", cluster=cluster.location)
+    t2m.max("time").rename("record").to_zarr(dest, mode="a", cluster=cluster.location)
+    for stop in (6, 8):
+        assert "record" in read(dest)
+        t2m[:stop].to_zarr(dest, mode="update", cluster=cluster.location)
+    assert gridshift("delete", dest)["deleted"]
+
+
+def test_a_partly_deleted_repository_is_not_changed(edit, dest):
+    begin_to_delete(dest)
     before = tree_hashes(dest)
     for days, how in (((4, 8), {"append_dim": "time"}), ((0, 4), {"mode": "a"})):
         with pytest.raises(gs.RequestRefused, match="partly deleted"):

@@ -2,6 +2,9 @@
 
 from __future__ import annotations
 
+import contextlib
+import os
+import re
 import warnings
 from collections.abc import Hashable, Iterator
 from typing import Any
@@ -10,10 +13,16 @@ import xarray as xr
 from zarr.abc.store import Store
 
 from gridshift import engine
+from gridshift.edit.meaning import has_same_values
 from gridshift.edit.opened import Opened
 from gridshift.edit.patch import DOCUMENTS, names_in, read_document
+from gridshift.edit.placement import Placement
 from gridshift.errors import GridshiftError, RequestRefused
 from gridshift.escape import escape
+from gridshift.result.store import store_of
+
+_HIDDEN = re.compile(r"\.gridshift-")
+"""In the name of a folder in which another call prepares a group."""
 
 
 def consolidate_above(location: str) -> None:
@@ -25,6 +34,41 @@ def consolidate_above(location: str) -> None:
         problems = [f"consolidated metadata above {location} may be outdated: {error}"]
     for problem in problems:
         warnings.warn(escape(problem), stacklevel=5)
+
+
+def check_inherited_labels(
+    location: str, append_dim: str | None, placement: Placement, new: Opened, old: Opened
+) -> None:
+    """Refuses other labels than those that the group at `location` inherits (journal 3453)."""
+    dims = {*new.decoded.indexes, append_dim} & old.stored.sizes.keys() - set(old.stored.variables)
+    for above, group in _groups_above(location) if dims else ():
+        for dim in sorted(map(str, dims & set(group.indexes))):
+            dims.remove(dim)
+            if group.sizes[dim] != old.stored.sizes[dim]:
+                continue
+            if dim == append_dim or not has_same_values(
+                new.decoded.variables[dim], group.variables[dim], placement.region
+            ):
+                raise RequestRefused(
+                    f"this group inherits its labels along {dim} from {above}, and the new data "
+                    "would not match them\n  Select or assign those labels, or change the whole "
+                    "tree with xarray."
+                )
+
+
+def _groups_above(location: str) -> Iterator[tuple[str, xr.Dataset]]:
+    """The groups that hold the one at `location` and that xarray opens, the nearest first."""
+    above = location if "://" in location else os.path.realpath(location)
+    while (above := above.rpartition("/")[0]) and not above.endswith(":/"):
+        is_group, group = False, None
+        with contextlib.suppress(Exception):  # What this caller cannot read is not its store.
+            is_group = any(read_document(store_of(above), key) for key in ("zarr.json", ".zgroup"))
+        if not is_group:
+            return
+        with contextlib.suppress(ValueError, KeyError, TypeError):
+            group = Opened.any_store(store_of(above)).decoded
+        if group is not None:
+            yield above, group
 
 
 def check_groups_stay_aligned(append_dim: str | None, added: xr.Dataset, old: Opened) -> None:
@@ -61,6 +105,7 @@ def _groups_of_tree(old: Opened) -> dict[str, xr.Dataset]:
     try:
         with warnings.catch_warnings(action="ignore"):  # Of folders that are no Zarr nodes.
             groups = xr.open_groups(store, engine="zarr", consolidated=False, chunks=None)
+        groups = {path: own for path, own in groups.items() if not _HIDDEN.search(path)}
         xr.DataTree.from_dict(groups)
     except (ValueError, KeyError, TypeError):
         return {}
@@ -95,4 +140,5 @@ def _arrays_along(store: Store, path: str, dim: str, size: int) -> Iterator[str]
 
 
 def _members(store: Store, group: str) -> set[str]:
-    return set(names_in(store, group)) - {*DOCUMENTS, ".zgroup", "__gridshift"}
+    names = set(names_in(store, group)) - {*DOCUMENTS, ".zgroup", "__gridshift"}
+    return {name for name in names if not _HIDDEN.search(name)}

@@ -15,6 +15,8 @@ from gridshift.errors import RequestRefused
 
 Region = Mapping[str, slice | Literal["auto"]] | Literal["auto"] | None
 EditMode = Literal["a", "a-", "r+"]
+_MIN_SORTED = 4
+"""Fewer numbers than this are often in order by chance."""
 
 
 @dataclass(frozen=True)
@@ -120,17 +122,26 @@ def _check_dates_are_new(dim: Hashable, new: xr.Dataset, old: xr.Dataset) -> Non
     added, stored = (pd.MultiIndex.from_arrays(side) for side in zip(*labels, strict=True))
     if not (added.is_unique and stored.is_unique):
         return
+    are_steps = not _has_other_steps(old, along)
+    if not are_steps and len(stored) == 1:
+        return
     advice = (
         "\n  Select what comes after the store's last, or rewrite steps with region. If these are "
         'no steps of time, say so with assign_attrs(featureType="point") on the Dataset.'
     )
     if len(repeats := dates[added.isin(stored)]):
         raise RequestRefused(f"appending would repeat the label {name}={repeats[0]}{advice}")
-    if all(_breaks_order(*pair) for pair in labels):
+    if are_steps and all(_breaks_order(*pair) for pair in labels):
         raise RequestRefused(
             f"appending would leave {name} out of order: the store ends at {stored_dates[-1]}, and "
             f"the new labels run from {dates[0]} to {dates[-1]}{advice}"
         )
+
+
+def _has_other_steps(store: xr.Dataset, along: list[Hashable]) -> bool:
+    """Whether the coordinates `along` a dimension are those of stations, members or the like."""
+    has_time = any(hasattr(index, "year") for index in store.indexes.values())
+    return has_time or any("cf_role" in store[name].attrs for name in along)
 
 
 def _holds_dates(labels: xr.Variable) -> bool:
@@ -142,7 +153,7 @@ def _breaks_order(added: Any, stored: Any) -> bool:
     if isinstance(stored[0], str | bytes) or not (stored.is_unique and _is_sorted(stored)):
         return False
     # A number that comes again with another date is no step's own, as a forecast's lead is not.
-    if not hasattr(stored, "year") and added.isin(stored).any():
+    if not hasattr(stored, "year") and (len(stored) < _MIN_SORTED or added.isin(stored).any()):
         return False
     joined = stored.append(added).dropna()
     if len(stored) == 1 and hasattr(stored, "year"):  # Time runs forward.

@@ -24,7 +24,11 @@ from zarr.core.sync import collect_aiterator, sync
 from gridshift import engine, stores
 from gridshift.edit import history
 from gridshift.edit.conversions import Arithmetic, check_units
-from gridshift.edit.groups import check_groups_stay_aligned, consolidate_above
+from gridshift.edit.groups import (
+    check_groups_stay_aligned,
+    check_inherited_labels,
+    consolidate_above,
+)
 from gridshift.edit.links import all_linked
 from gridshift.edit.opened import Opened
 from gridshift.edit.patch import Patch
@@ -345,6 +349,7 @@ def _place(
             "the result has its variables in groups, and cannot be changed in part\n"
             '  Bring it up to date with mode="update".'
         )
+    check_inherited_labels(target.location, edit.append_dim, placement, new, old)
     check_groups_stay_aligned(edit.append_dim, new.decoded[placement.added], old)
     return placement, new, old
 

@@ -1,6 +1,6 @@
 //! What keeps Gridshift from changing or deleting a repository: its owner's settings, and the work of others.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use gridshift_storage::Result;
 use icechunk_format::{
@@ -47,17 +47,42 @@ fn flags_for(old: &Nodes, new: &Nodes) -> BTreeSet<Flag> {
     flags
 }
 
-/// Whether the head says that `snapshot` holds the work of another program, or cannot rule that out.
-fn may_hold_foreign_work(snapshot: &SnapshotInfo) -> bool {
+/// Whether the head says that `snapshot` holds the work of another program, or cannot rule that out. Its
+/// `parent` is judged by itself.
+fn may_hold_foreign_work(snapshot: &SnapshotInfo, parent: Option<&SnapshotInfo>) -> bool {
     match Origin::of(&snapshot.metadata) {
         None => !snapshot.is_initial(),
-        Some(Origin::Run(run)) => !run.kept.nodes.is_empty() || !run.kept.attributes.is_empty(),
+        Some(Origin::Run(run)) if run.kept.nodes.is_empty() && run.kept.attributes.is_empty() => {
+            false
+        }
+        // What an update has kept may be an edit's (journal 3452).
+        Some(Origin::Run(run)) => match parent.and_then(|parent| Origin::of(&parent.metadata)) {
+            Some(Origin::Edit) => false,
+            Some(Origin::Run(before)) => {
+                let has_new_attributes = run.kept.attributes.iter().any(|(node, keys)| {
+                    before.kept.attributes.get(node).is_none_or(|earlier| !keys.is_subset(earlier))
+                });
+                has_new_attributes || !run.kept.nodes.is_subset(&before.kept.nodes)
+            }
+            None => true,
+        },
         // Up to Icechunk 2.0.6, expiry left no trace of the snapshots that an edit was made from.
         Some(Origin::Edit) => {
             snapshot.pruned_ancestor_tx_logs.is_empty()
                 && snapshot.parent_id.as_ref().is_none_or(icechunk_format::SnapshotId::is_initial)
         }
     }
+}
+
+fn committed(id: impl std::fmt::Display) -> String {
+    format!("another program has committed the snapshot {id}")
+}
+
+/// Names one of `snapshots` that another program has made.
+fn committed_by_others(snapshots: &[SnapshotInfo]) -> Option<String> {
+    let theirs =
+        snapshots.iter().find(|own| !own.is_initial() && Origin::of(&own.metadata).is_none());
+    theirs.map(|snapshot| committed(&snapshot.id))
 }
 
 impl Repository<'_> {
@@ -90,14 +115,21 @@ impl Repository<'_> {
     /// Refuses to delete a repository that is protected, or to which another program has committed, on any
     /// branch.
     pub async fn check_may_be_deleted(self) -> Result<()> {
-        // A deletion that has begun may have left any file in the head's place.
-        if !self.dest.holds_result().await? {
+        let has_begun = !self.dest.holds_result().await?;
+        if has_begun && !self.dest.is_claimed().await? {
             return Ok(());
         }
-        let Some((_, info)) = self.head().await? else { return Ok(()) };
+        let info = match self.head().await {
+            Ok(Some((_, info))) => info,
+            // A deletion that has begun may have left any file in the head's place.
+            Err(error) if !has_begun || error.is_transient() => return Err(error),
+            _ => return Ok(()),
+        };
         let all: Vec<_> = self.interpret(HEAD, || info.all_snapshots()?.collect())?;
         let obstacle = match self.protection(&info, [COMMIT, DELETE_NODES, UPDATE_CHUNKS].into())? {
             Some(protection) => Some(format!("it {protection}")),
+            // The records of expired snapshots may be gone, but others can commit until the head is.
+            None if has_begun => committed_by_others(&all),
             None => self.foreign_work(&all).await?,
         };
         obstacle.map_or(Ok(()), |obstacle| {
@@ -109,11 +141,14 @@ impl Repository<'_> {
 
     /// Says where another program's work is among `snapshots` or their expired ancestors, if there is any.
     pub(super) async fn foreign_work(self, snapshots: &[SnapshotInfo]) -> Result<Option<String>> {
-        let committed = |id| format!("another program has committed the snapshot {id}");
-        let mut suspects = snapshots.iter().filter(|snapshot| may_hold_foreign_work(snapshot));
-        if let Some(theirs) = suspects.clone().find(|own| Origin::of(&own.metadata).is_none()) {
-            return Ok(Some(committed(theirs.id.to_string())));
+        if let Some(theirs) = committed_by_others(snapshots) {
+            return Ok(Some(theirs));
         }
+        let by_id: BTreeMap<_, _> = snapshots.iter().map(|own| (&own.id, own)).collect();
+        let mut suspects = snapshots.iter().filter(|snapshot| {
+            let parent = snapshot.parent_id.as_ref().and_then(|id| by_id.get(id));
+            may_hold_foreign_work(snapshot, parent.copied())
+        });
         if let Some(SnapshotInfo { id, .. }) = suspects.next() {
             return Ok(Some(format!("the snapshot {id} may hold the work of another program")));
         }
