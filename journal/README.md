@@ -1417,6 +1417,9 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [3448](3448-a-broken-connection-after-the-commit.md) One broken connection after the commit raised obstore's own error
 - [3449](3449-an-append-to-a-partly-deleted-repository.md) An append was confirmed in a repository that was partly deleted
 - [3450](3450-an-append-made-verify-pass-a-changed-repository.md) An append made `verify` pass a repository that another program had changed
+- [3451](3451-a-repeated-deletion-destroyed-a-later-commit.md) A repeated deletion destroyed what another program had committed since
+- [3452](3452-delete-refused-a-repository-of-gridshifts-alone.md) `delete` refused a repository that only Gridshift had written
+- [3453](3453-an-edit-of-a-group-ignored-inherited-labels.md) An edit of a group ignored the labels that it inherits
 - [3480](3480-a-float32-label-in-a-comparison.md) An expression compared float32 labels in float64
 - [3481](3481-integers-with-an-empty-period.md) The extremes of integers overflowed though a period was empty
 - [3482](3482-beyond-the-range-of-nanoseconds.md) Dates near the ends of nanoseconds raised `OverflowError`
