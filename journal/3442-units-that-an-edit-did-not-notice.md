@@ -10,9 +10,11 @@
 
 | Case | Rule | Still taken |
 |---|---|---|
-| The store's variable has no units, and the new values have | Refused, unless they have `units=""`. No value is judged. | A whole rewrite. A template, which begins and ends with zeros or gaps, and then further edits in the units that its history notes. |
+| The store's variable has no units, and the new values have | Refused, unless they have `units=""`. No value is judged. | A whole rewrite, and a template, which begins and ends with zeros or gaps. Both give the variable their units. |
 | A further operand | An offset of temperature counts beside any other term. | A converted term that is weighted, scaled below a half, or has an array subtracted, beside a term in the store's units. |
 | A function | It is called on three uniform blocks in a fresh process. If its results lie on a straight line, that factor and offset count as arithmetic. | A function whose name the store's history has, one that converts there and back, and one that has no trial. |
+
+A first version only noted a template's units in `history`, which xarray's `mode="a"` drops and no other check read, and took a packed template's zeros for values (independent testing, t07 and t08).
 
 Searching a function's code for 273.15 was weighed, and would refuse every dew point. Refusing each function would refuse every filter.
 

@@ -375,11 +375,31 @@ def test_kelvins_are_not_appended_to_a_store_of_degrees_without_units(store, is_
     xr.testing.assert_equal(store.write(DATA, mode="r+"), DATA)
 
 
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_a_packed_template_takes_the_units_of_its_first_region(store, zarr_format):
+    packing = {"dtype": "i2", "scale_factor": 0.01, "add_offset": 280, "_FillValue": -32768}
+    template = DATA.drop_attrs().chunk(time=4)
+    template.to_zarr(store.path, compute=False, zarr_format=zarr_format, encoding={"t2m": packing})
+    store.write(early(), **AUTO)
+    xr.Dataset({"mask": ("x", [1])}).to_zarr(store.path, mode="a")
+    assert store.write(late(), **AUTO).t2m.units == "K"
+    xr.testing.assert_allclose(store.read().t2m, DATA.t2m, atol=0.01)
+
+
+def test_a_result_that_is_rewritten_whole_gains_its_units(store):
+    store.write(store.lazy(early()) - 273.15)
+    store.write(early(), mode="a")
+    store.refuses("units", store.lazy(late()) - 273.15, **APPEND)
+    assert store.write(late(), **APPEND).t2m.units == "K"
+    gridshift("verify", store.path)
+
+
 @pytest.mark.parametrize("blank", [np.nan, 0])
 def test_a_template_without_units_is_filled_in_any_one_kind_of_them(store, blank):
     xr.full_like(early(), blank).drop_attrs().to_zarr(store.path)
     store.write(DATA.isel(time=slice(2)), **AUTO)
-    store.refuses("units", with_attrs("t2m", units="degC").isel(time=slice(2, 4)), **AUTO)
+    store.refuses("degC", with_attrs("t2m", units="degC").isel(time=slice(2, 4)), **AUTO)
+    store.refuses("units", store.lazy(DATA.isel(time=slice(2, 4))) - 273.15, **AUTO)
     store.write(DATA.isel(time=slice(2, 4)), **AUTO)
     xr.testing.assert_equal(store.write(late(), **APPEND), DATA)
 

@@ -1,23 +1,19 @@
 """Keeps values with units out of a variable whose own units are unknown (journal 3442).
 
 Only the user knows whether such a variable holds kelvins or degrees. One that is still blank takes
-any units. The history notes those, so that further edits in the same units are taken too.
+any units, as does one that is rewritten whole, and has those from then on.
 """
 
 from __future__ import annotations
 
-import itertools
-import json
-import re
 from collections.abc import Collection, Iterator
 
 import numpy as np
 
 from gridshift.edit.opened import Opened
+from gridshift.edit.patch import Patch
 from gridshift.edit.placement import Placement
 from gridshift.errors import GridshiftError, RequestRefused
-
-_OF_AN_EDIT = re.compile(r"\((edit|gave up) \w+ of ")
 
 
 def check_units_are_known(
@@ -26,13 +22,8 @@ def check_units_are_known(
     """Refuses to put values with units beside stored ones without."""
     for name, units in _units_that_the_store_lacks(requested, placement, new, old):
         sizes = old.stored.variables[name].sizes.items()
-        if all(placement.region[dim] == slice(0, size) for dim, size in sizes):
-            continue
-        # Lines before the last one that is no edit's may be those of the store's source.
-        lines = reversed(str(old.stored.attrs.get("history")).splitlines())
-        of_edits = itertools.takewhile(_OF_AN_EDIT.search, lines)
-        noted = [line for line in of_edits if _note(name) in line]
-        if not (_note(name, units) in noted[0] if noted else _is_blank(name, old)):
+        is_whole = all(placement.region[dim] == slice(0, size) for dim, size in sizes)
+        if not (is_whole or _is_blank(name, old)):
             raise RequestRefused(
                 f"{name} is in {units!r}, and in the store it has no units, so the values there "
                 "may be in others\n  Give the store's variable its units. Or, if both mean the "
@@ -40,22 +31,24 @@ def check_units_are_known(
             )
 
 
-def note_units(requested: Collection[str], placement: Placement, new: Opened, old: Opened) -> str:
-    """What the edit's line of history says of the units that the store lacks."""
-    lacking = _units_that_the_store_lacks(requested, placement, new, old)
-    return "".join(_note(name, units) for name, units in lacking)
-
-
-def _note(name: str, units: str | None = None) -> str:
-    """Without `units`, how any note of `name` begins."""
-    return f" units of {json.dumps(name)}: {json.dumps(units) if units else ''}"
+def add_units(
+    patch: Patch, requested: Collection[str], placement: Placement, new: Opened, old: Opened
+) -> bool:
+    """Gives the store's variables the units that they lack, and returns whether there are any."""
+    lacking = dict(_units_that_the_store_lacks(requested, placement, new, old))
+    for name, units in lacking.items():
+        is_format_3 = patch.read_document(f"{name}/zarr.json") is not None
+        with patch.document(f"{name}/{'zarr.json' if is_format_3 else '.zattrs'}") as document:
+            (document.setdefault("attributes", {}) if is_format_3 else document)["units"] = units
+    return bool(lacking)
 
 
 def _units_that_the_store_lacks(
     requested: Collection[str], placement: Placement, new: Opened, old: Opened
 ) -> Iterator[tuple[str, str]]:
     for name in placement.written:
-        ours, theirs = (side.stored[name].attrs.get("units") for side in (new, old))
+        # The units of dates are those of their coding, and are not among the decoded attributes.
+        ours, theirs = new.decoded[name].attrs.get("units"), old.stored[name].attrs.get("units")
         # By the CF conventions, a dimensionless variable needs no units.
         if name in requested and ours and str(ours) != "1" and not theirs:
             yield name, str(ours)
@@ -64,7 +57,9 @@ def _units_that_the_store_lacks(
 def _is_blank(name: str, old: Opened) -> bool:
     """Whether the array begins and ends with nothing but zeros or gaps, as a template does."""
     try:
-        ends = [old.coding(name).decode(old.sample(name, is_first)) for is_first in (False, True)]
+        ends = [old.sample(name, is_first).reshape(-1) for is_first in (False, True)]
+        pairs = [(numbers, old.coding(name).decode(numbers)) for numbers in ends]
     except (GridshiftError, RuntimeError, ValueError):  # A damaged or virtual chunk.
         return False
-    return all(np.all(own.isnull() | (own == 0)) for own in ends)
+    # An unwritten chunk of a packed array holds zeros, which stand for its offset.
+    return all(np.all(own.isnull() | (own == 0) | (numbers == 0)) for numbers, own in pairs)

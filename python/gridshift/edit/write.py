@@ -38,7 +38,7 @@ from gridshift.edit.region import Edit
 from gridshift.edit.repetition import find_mark, is_left, mark, take_mark
 from gridshift.edit.splice import check_fits, splice
 from gridshift.edit.target import MAX_ATTEMPTS, Target, root_of
-from gridshift.edit.unstated_units import check_units_are_known, note_units
+from gridshift.edit.unstated_units import add_units, check_units_are_known
 from gridshift.errors import DestinationInUse, GridshiftError, JobCancelled, RequestRefused
 from gridshift.result.store import claim_at, store_of
 
@@ -308,9 +308,9 @@ def _patch(edit: Edit, computed: _Computed, target: Target, folder: str, call_id
         history.check_undoes_no_edit(placement, str(old.stored.attrs.get("history")), known)
     splice(patch, placement, new, old)
     description = _history_line(placement, new, call_id)
-    description += note_units(computed.data.variables, placement, new, old)
     description += f" {mark(computed.identity, call_id)}" * computed.needs_mark
     sets_attributes = _add_attributes(patch, edit, placement, new, description, target.zarr_format)
+    sets_attributes |= add_units(patch, computed.data.variables, placement, new, old)
     if edit.append_dim is not None:
         description += (
             f"\n{describe_append(edit.append_dim, placement.region[edit.append_dim].stop)}"
