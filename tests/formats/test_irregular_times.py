@@ -370,3 +370,50 @@ def test_nested_files_that_lack_none_need_no_option(tmp_path):
     for path in files[:5] + files[6:]:
         xr.load_dataset(path).assign(rain=lambda ds: ds["t2m"]).to_netcdf(path)
     assert total(files, name="rain") == 1095 - 91
+
+
+def test_nested_files_that_are_no_series_need_no_option(tmp_path):
+    def mean(parts, concat_dim, **options):
+        paths = [tmp_path / f"{concat_dim}{at}.nc" for at in range(len(parts))]
+        for part, path in zip(parts, paths, strict=True):
+            part.to_netcdf(path)
+        joined = gridshift.open_mfdataset(paths, combine="nested", concat_dim=concat_dim, **options)
+        return joined["t2m"].mean().compute()
+
+    months = [ONES.sel(time=month) for month in ("2001-01", "2001-02", "2001-04", "2001-05")]
+    stations = [own.expand_dims(station=[at]) for at, own in enumerate(months)]
+    assert mean(stations, "station", join="outer") == 1
+    assert mean([own.swap_dims(time="obs") for own in months], "obs") == 1
+    assert mean(months, "time", preprocess=lambda ds: ds.mean("time")) == 1
+    with pytest.raises(gridshift.RequestRefused, match='time_gaps="allow"'):
+        mean(months, "time", preprocess=lambda ds: (2 * ds["t2m"]).mean("lat").to_dataset())
+
+
+def test_a_static_first_variable_does_not_hasten_the_refusal_of_a_missing_file(tmp_path):
+    for path in [*quarters(tmp_path, lambda name: name != "2002-07").iterdir()]:
+        part = xr.load_dataset(path)
+        part.assign(orog=part["lat"] * part["lon"])[["orog", "t2m"]].to_netcdf(path)
+    t2m = nested(tmp_path, data_vars="minimal", compat="override", coords="minimal")["t2m"]
+    assert (t2m.sel(time="2003").sum("time").compute() == 365).all()
+    with pytest.raises(gridshift.RequestRefused, match='time_gaps="allow"'):
+        t2m.sum("time").compute()
+
+
+def test_one_scenario_does_not_fill_the_missing_file_of_another(tmp_path):
+    def totals(name, lost):
+        later = quarters(tmp_path / name, lambda stem: stem >= "2002" and stem != lost)
+        paths = [*sorted(history.iterdir()), *sorted(later.iterdir())]
+        joined = gridshift.open_mfdataset(paths, combine="nested", concat_dim="time")
+        return joined["t2m"].resample(time="YS").sum()
+
+    history = quarters(tmp_path / "history", lambda stem: stem < "2002")
+    with pytest.raises(gridshift.RequestRefused, match='time_gaps="allow"'):
+        (totals("high", "2002-07") - totals("low", None)).compute()
+
+
+@pytest.mark.xfail(reason="their dates are not planned by", raises=pytest.fail.Exception)
+def test_nested_files_with_scalar_dates_hide_no_missing_one(tmp_path):
+    for day in {*range(12)} - {6}:
+        ONES.isel(time=day).to_netcdf(tmp_path / f"{day:02}.nc")
+    with pytest.raises(gridshift.RequestRefused, match='time_gaps="allow"'):
+        nested(tmp_path)["t2m"].sum("time").compute()

@@ -289,12 +289,28 @@ def test_a_correction_is_noticed_beyond_the_nearest_large_year(tmp_path, store, 
         t2m = gridshift.source(tmp_path / "in.zarr").t2m
         return add(t2m.sel(time=years).mean(["y", "x"]), cluster=None)
 
-    store("in.zarr", large(732).isel(time=slice(330, None)), time=17)
+    store("in.zarr", large(732), time=17)
     add_means(slice("2020"))
     if is_copied:
-        store("in.zarr", large(732).isel(time=slice(330, None)), time=17)
+        store("in.zarr", large(732), time=17)
     zarr.open_array(tmp_path / "in.zarr/t2m")[20, 1, 2] = 2
     assert not add_means("2021")
+
+
+@pytest.mark.parametrize(
+    ("chunks", "corrected"),
+    [({"time": 732, "y": 30}, np.s_[20, 1, 2]), ({"time": 17}, np.s_[:365])],
+    ids=["one value in chunks of series", "a year of a copy"],
+)
+def test_a_distant_year_is_compared_though_all_days_have_new_chunks(
+    tmp_path, store, add, chunks, corrected
+):
+    add(store("in.zarr", large(732), **chunks).sel(time=slice("2020")).mean("x"), cluster=None)
+    if "y" not in chunks:
+        store("in.zarr", large(732), **chunks)
+    zarr.open_array(tmp_path / "in.zarr/t2m")[corrected] = 2
+    t2m = gridshift.source(tmp_path / "in.zarr").t2m
+    assert not add(t2m.sel(time="2021").mean("x"), cluster=None)
 
 
 def test_chunks_of_large_earlier_years_are_not_read_if_they_are_unchanged(tmp_path, store, add):

@@ -162,7 +162,7 @@ pub fn digest_inputs(
 /// and a date. Blocks while it reads.
 ///
 /// If all together take too much reading, it compares only the days whose chunks have other versions now,
-/// and leaves out the digests that follow once a variable has passed the limit on reads.
+/// and may take only some of those.
 pub fn changed_input(
     stores: &dyn StoreProvider,
     catalog: &dyn Catalog,
@@ -180,33 +180,36 @@ pub fn changed_input(
     let sizes =
         earlier.iter().filter_map(|own| Some(bytes_of(dataset, &variable_of(own)?.parts(own))));
     let is_large = sizes.fold(0, u64::saturating_add) > MAX_READ_BYTES;
-    let mut compared_bytes = BTreeMap::<_, u64>::new();
+    let changed = |number, digests: &InputDigests, day: &Day| {
+        (number, split_qualified_name(&digests.variable).1.into(), day.date.clone())
+    };
+    // Digests of the same cells are read together, since a chunk may hold the days of several.
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
     for (number, mut digests) in earlier.into_iter().enumerate() {
         let Some(variable) = variable_of(&digests) else { continue };
-        let name = split_qualified_name(variable.name).1;
-        let changed = |day: &Day| (number, name.into(), day.date.clone());
         if variable.has_only_other_steps(&digests) {
-            return Ok(digests.days.first().map(changed));
+            return Ok(digests.days.first().map(|day| changed(number, &digests, day)));
         }
-        let compared_bytes = compared_bytes.entry(variable.name).or_default();
-        if *compared_bytes > MAX_READ_BYTES {
-            continue;
-        }
+        digests.days.retain(|day| day.seconds().all(|seconds| variable.has_step(seconds)));
         if is_large {
             let (parts, days) = (variable.parts(&digests), digests.days.len());
             let mut versions = list_versions(stores, catalog, &parts, days)?.into_iter();
             digests.days.retain(|day| versions.next() != Some(day.versions));
         }
-        let parts = variable.parts(&digests);
-        let found = read(stores, catalog, &parts, digests.days.len())?;
-        let verdicts = digests.days.iter().zip(&found);
-        let verdicts: Vec<_> =
-            verdicts.filter_map(|(day, now)| Some((day, day.digest.agrees_with(now)?))).collect();
-        if let Some((day, _)) = verdicts.iter().find(|(_, agrees)| !agrees) {
-            return Ok(Some(changed(day)));
+        if !digests.days.is_empty() {
+            groups
+                .entry((variable.name, digests.cells.clone()))
+                .or_default()
+                .push((number, digests));
         }
-        if !verdicts.is_empty() {
-            *compared_bytes = compared_bytes.saturating_add(bytes_of(dataset, &parts));
+    }
+    for group in groups.values() {
+        let variable = &variables[&group[0].1.variable];
+        let (digests, numbers) = variable.affordable_of(group);
+        let found = read(stores, catalog, &variable.parts(&digests), digests.days.len())?;
+        let mut pairs = digests.days.iter().zip(&found);
+        if let Some(at) = pairs.position(|(day, now)| day.digest.agrees_with(now) == Some(false)) {
+            return Ok(Some(changed(numbers[at], &digests, &digests.days[at])));
         }
     }
     Ok(None)
@@ -302,6 +305,33 @@ impl<'a> DatedVariable<'a> {
             }
             (*most, is_whole) = (most.div_ceil(2), false);
         }
+    }
+
+    /// The days of `earlier`, which all have the same cells, that are to be compared, and the number of the
+    /// digests that each is from. The first digests are taken whole, up to the one that passes the limit on
+    /// reads. Of the rest, it takes evenly spread days for as much again.
+    fn affordable_of(&self, earlier: &[(usize, InputDigests)]) -> (InputDigests, Vec<usize>) {
+        let choose = |whole: usize, stride: usize| {
+            let days = || {
+                earlier.iter().flat_map(|(number, own)| own.days.iter().map(|day| (*number, day)))
+            };
+            let chosen =
+                days().take(whole).chain(days().skip(whole).skip(stride - 1).step_by(stride));
+            let (numbers, days) = chosen.map(|(number, day)| (number, day.clone())).unzip();
+            let digests = InputDigests { days, ..earlier[0].1.clone() };
+            (bytes_of(self.dataset, &self.parts(&digests)), (digests, numbers))
+        };
+        let (mut whole, mut whole_bytes) = (0, 0);
+        for (_, own) in earlier {
+            if whole_bytes <= MAX_READ_BYTES {
+                whole += own.days.len();
+                whole_bytes = choose(whole, usize::MAX).0;
+            }
+        }
+        let mut spread = (0..usize::BITS).map(|power| choose(whole, 1 << power));
+        let fitting =
+            spread.find(|(bytes, _)| *bytes <= whole_bytes.saturating_add(MAX_READ_BYTES));
+        fitting.expect("the greatest stride takes no further day").1
     }
 
     /// The days and cells of the ascending `indices` along each axis, without digests.

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import functools
 import glob
-import hashlib
 import itertools
 import os
 import warnings
@@ -19,6 +18,7 @@ import xarray as xr
 from gridshift.api.alignment import check_have_same_units, templates_of, with_common_labels
 from gridshift.api.concat import are_one_variable, concat
 from gridshift.api.dataset import DataArray, Dataset, Lazy, as_lazy
+from gridshift.api.file_sets import is_unlabelled_time, name_as_one_set
 from gridshift.api.source import source
 from gridshift.api.time_axis import refusal_for_times
 from gridshift.errors import RequestRefused
@@ -133,61 +133,32 @@ def open_mfdataset(
             raise RequestRefused(f"no local file matches {pattern}\n  Give URLs as a list.")
 
     files: list[Dataset] = []
+    parts: list[Any] = []
 
     def opened(paths: Any, depth: int) -> list[Any]:
         if depth > 1:
             return [opened(inner, depth - 1) for inner in _as_list(paths)]
         with ThreadPoolExecutor(_CONCURRENT_OPENS) as threads:
-            parts: list[Any] = [*threads.map(functools.partial(source, **options), _as_list(paths))]
-        files.extend(parts)
-        return parts
-
-    def preprocessed(parts: Any) -> Any:
-        if isinstance(parts, list):
-            return [*map(preprocessed, parts)]
-        return preprocess(parts) if preprocess else parts
+            own: list[Any] = [*threads.map(functools.partial(source, **options), _as_list(paths))]
+        files.extend(own)
+        own = [*map(preprocess, own)] if preprocess else own
+        parts.extend(own)
+        return own
 
     if combine == "by_coords":
         _check_times(paths := _as_list(paths), options)
-        parts = opened(paths, 1)
-        _name_as_one_set(files)
-        return combine_by_coords(preprocessed(parts), **of_concat)
+        opened(paths, 1)
+        name_as_one_set(files, parts, None)
+        return combine_by_coords(parts, **of_concat)
     dims = _dims_of(concat_dim)
-    parts = opened(paths := _as_list(paths), len(dims))
-    stored = {dim for own in files[0]._variables.values() for dim in own.dims}
-    if along := [dim for dim in dims if isinstance(dim, str) and dim in stored]:
-        _name_as_one_set(files)
-        if len(dims) == 1 and along[0] not in next(iter(files[0].data_vars.values())).coords:
-            _check_auxiliary_times(paths, options)
-    return combine_nested(preprocessed(parts), concat_dim, **of_concat)
-
-
-def _name_as_one_set(files: Sequence[Dataset]) -> None:
-    """Has the planner look for missing files among these, which were just opened (journal 3525).
-
-    A variable that only some have is padded, as in xarray.
-    """
-    if not all(isinstance(own, Dataset) and _is_just_opened(own) for own in files):
-        return
-    name_of_set = hashlib.sha256(files[0]._source.encode()).hexdigest()[:16]
-    in_all = set.intersection(*(set(own._variables) for own in files))
-    for file in files:
-        file._variables = file._variables | {
-            name: replace(own, node=own.node.with_scan_fields(file_set=name_of_set))
-            for name, own in file._variables.items()
-            if name in in_all
-        }
-
-
-def _is_just_opened(file: Dataset) -> bool:
-    return all(own.node.op == "scan" for own in file._variables.values())
-
-
-def _check_auxiliary_times(paths: list[Any], options: Mapping[str, Any]) -> None:
-    """Refuses files between which steps are missing. They may overlap, since the order is given."""
-    options = {**options, "time_overlaps": "allow"}
-    if refusal := refusal_for_times(lambda: source(paths, **options).count()):
-        raise refusal
+    nested = opened(paths := _as_list(paths), len(dims))
+    name_as_one_set(files, parts, dims)
+    if len(dims) == 1 and is_unlabelled_time(files[0], dims[0]):
+        # Their concatenation has no dates to plan by. They may overlap, since the order is given.
+        options["time_overlaps"] = "allow"
+        if refusal := refusal_for_times(lambda: source(paths, **options).count()):
+            raise refusal
+    return combine_nested(nested, concat_dim, **of_concat)
 
 
 def _disagreement_of_variables(opened: Dataset) -> str | None:
