@@ -12,8 +12,9 @@ Refusing when the files are opened would have been shorter, but would also refus
 That is done only for files whose dimension is named time and has no labels, as WRF's, since their concatenation has no dates to plan by.
 Files that are joined along another dimension, a variable that only some have, and one that a `preprocess` has reduced over time or given to a function, are as the user has asked, and are not checked.
 
-The first version refused files of stations, tables of observations, and a set whose first variable is static (independent testing, s52). It also took two scenarios with one first file for one set (s53).
+The first version refused files of stations, tables of observations, and a set whose first variable is static (independent testing, s52). It also took two scenarios with one first file for one set (s53, s57).
 
 **Left.** Files that each have a scalar date are not checked. The catalog does not read those dates, and a refusal on opening would hit copies too.
+Nor are those whose time a `preprocess` renames or reduces, or WRF's if they overlap or are nested with members (s62). Each would need a guess at what the user joins.
 
 **Test.** `test_nested_files_hide_no_missing_one` and the tests after it. The last is expected to fail.

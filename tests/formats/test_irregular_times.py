@@ -411,9 +411,26 @@ def test_one_scenario_does_not_fill_the_missing_file_of_another(tmp_path):
         (totals("high", "2002-07") - totals("low", None)).compute()
 
 
+def with_auxiliary_dates(day):
+    return day.rename(time="Time").assign_coords(XTIME=lambda ds: ds["Time"]).drop_vars("Time")
+
+
+UNCHECKED = {
+    "scalar dates": (lambda day: day.isel(time=0), "time", None),
+    "renamed": (lambda day: day.rename(time="valid"), "time", lambda ds: ds.rename(valid="time")),
+    "reduced": (lambda day: day, "time", lambda ds: ds.sum("time")),
+    "members of WRF": (with_auxiliary_dates, ["member", "Time"], None),
+}
+
+
 @pytest.mark.xfail(reason="their dates are not planned by", raises=pytest.fail.Exception)
-def test_nested_files_with_scalar_dates_hide_no_missing_one(tmp_path):
-    for day in {*range(12)} - {6}:
-        ONES.isel(time=day).to_netcdf(tmp_path / f"{day:02}.nc")
+@pytest.mark.parametrize("case", UNCHECKED)
+def test_any_nested_files_hide_no_missing_one(tmp_path, case):
+    (stored, dims, preprocess), paths = UNCHECKED[case], []
+    for day in sorted({*range(12)} - {6}):
+        paths.append(tmp_path / f"{day:02}.nc")
+        stored(ONES.isel(time=[day])).to_netcdf(paths[-1])
+    paths = paths if dims == "time" else [paths, paths]
+    options = {"combine": "nested", "concat_dim": dims, "preprocess": preprocess}
     with pytest.raises(gridshift.RequestRefused, match='time_gaps="allow"'):
-        nested(tmp_path)["t2m"].sum("time").compute()
+        gridshift.open_mfdataset(paths, **options)["t2m"].sum().compute()
