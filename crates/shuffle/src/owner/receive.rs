@@ -67,7 +67,9 @@ impl Owner {
         }
         if len == HEADER_LEN as u64 {
             // An empty frame asks for feedback. It may wait long, and so must hold no credit.
-            let answer = self.first_feedback_for(NodeId(incoming.header.reader));
+            let reader = NodeId(incoming.header.reader);
+            incoming.discard().await?;
+            let answer = self.first_feedback_for(reader);
             return Ok(context.scope.within(answer).await.unwrap_or_default());
         }
         let arrival = Work::Arrival { reader: incoming.header.reader };

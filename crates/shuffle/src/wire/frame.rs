@@ -47,7 +47,7 @@ impl BlockHeader {
 }
 
 pub(crate) const HEADER_LEN: usize = size_of::<FrameHeader>();
-const CHECKSUM_LEN: usize = size_of::<u64>();
+pub(super) const CHECKSUM_LEN: usize = size_of::<u64>();
 const BLOCK_HEADER_LEN: usize = size_of::<BlockHeader>();
 
 /// The length of the longest frame that is closed at `target_bytes`, if no block exceeds

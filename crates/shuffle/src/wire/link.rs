@@ -24,7 +24,8 @@ use tokio::{
 use zstd::bulk::Decompressor;
 
 use crate::wire::frame::{
-    BlockHeader, CorruptFrame, FEEDBACK_NUMBER, Frame, FrameHeader, HEADER_LEN, checksum,
+    BlockHeader, CHECKSUM, CHECKSUM_LEN, CorruptFrame, FEEDBACK_NUMBER, Frame, FrameHeader,
+    HEADER_LEN, checksum,
 };
 
 /// A link that has not been used for this long is closed.
@@ -256,16 +257,21 @@ impl IncomingFrame<'_> {
         read_exact(self.link, body, self.peer_timeout).await
     }
 
-    /// Reads and discards a frame that nobody wants.
+    /// Reads and discards a frame that nobody wants. Fails if it is damaged, since its header may then
+    /// be why, and its reader must not take it for delivered (journal 3566).
     pub async fn discard(self) -> io::Result<()> {
+        let mut digest = crc_fast::Digest::new(CHECKSUM);
+        digest.update(&bytemuck::bytes_of(&self.header)[CHECKSUM_LEN..]);
         let mut left = self.header.len.saturating_sub(HEADER_LEN as u64);
-        let mut discarded = vec![0; 16 << 10];
+        let mut discarded = vec![0; left.min(16 << 10) as usize];
         while left > 0 {
             let len = discarded.len().min(left as usize);
             read_exact(self.link, &mut discarded[..len], self.peer_timeout).await?;
+            digest.update(&discarded[..len]);
             left -= len as u64;
         }
-        Ok(())
+        let is_intact = digest.finalize() == self.header.checksum;
+        is_intact.then_some(()).ok_or_else(|| io::Error::other(CorruptFrame))
     }
 }
 
@@ -294,4 +300,24 @@ async fn write_all(
         timeout(peer_timeout, link.write_all(part)).await??;
     }
     timeout(peer_timeout, link.flush()).await?
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn only_an_intact_frame_is_discarded_without_an_error() {
+        let body = vec![7; 40_000];
+        let len = (HEADER_LEN + body.len()) as u64;
+        let mut header = FrameHeader { len, attempt: 8, ..FrameHeader::default() };
+        header.checksum = checksum(&[&bytemuck::bytes_of(&header)[CHECKSUM_LEN..], &body].concat());
+        let is_discarded = async |header| {
+            let peer_timeout = Duration::from_mins(10);
+            IncomingFrame { header, link: &mut &body[..], peer_timeout }.discard().await.is_ok()
+        };
+        assert!(is_discarded(header).await);
+        assert!(!is_discarded(FrameHeader { attempt: 9, ..header }).await);
+        assert!(!is_discarded(FrameHeader { len: HEADER_LEN as u64, ..header }).await);
+    }
 }

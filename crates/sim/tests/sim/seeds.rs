@@ -282,6 +282,12 @@ fn some_member_reads_although_each_has_a_reason_to_rest() {
     assert_eq!(run(&Scenario::draw(200_005_631)).violation, None);
 }
 
+/// A frame of feedback had a flipped bit in its attempt's id, and was acknowledged and dropped (journal 3566).
+#[test]
+fn a_frame_with_a_damaged_header_is_sent_again() {
+    assert_eq!(run(&Scenario::draw(200_045_990)).violation, None);
+}
+
 /// The next coordinator started at the address of the last, and members lost their work (journal 3209).
 #[test]
 fn a_coordinator_at_the_address_of_the_last_keeps_its_gangs() {
