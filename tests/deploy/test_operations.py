@@ -6,6 +6,7 @@ import shutil
 import signal
 import socket
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -143,6 +144,30 @@ def test_up_on_a_copy_adds_no_node_to_the_original(tmp_path, new_cluster):
     assert "a copy" in gridshift("up", tmp_path / "copy", "--on=manual", status=2)["error"]
     node = nodes.status()["nodes"][0]["id"]
     assert "a copy" in gridshift("drain", tmp_path / "copy", node, status=2)["error"]
+
+
+def test_no_access_is_changed_in_a_copy(tmp_path, new_cluster):
+    nodes = new_cluster(1)
+    gridshift("token", "create", nodes.location, "ada")
+    gridshift("allow", nodes.location, grant := f"--read={tmp_path}/in")
+    copy = shutil.copytree(nodes.location, tmp_path / "copy", ignore=shutil.ignore_patterns("*#*"))
+    before = tree_hashes(copy)
+    for command in [
+        ("token", "revoke", copy, "ada"),
+        ("token", "create", copy, "bo"),
+        ("allow", copy, "--withdraw", grant),
+    ]:
+        assert "is a copy" in gridshift(*command, status=2)["error"]
+    assert tree_hashes(copy) == before
+    checked = gridshift("doctor", f"--cluster={copy}", "--scratch-budget=0", status=1)
+    assert "is a copy" in findings(checked, passed=False)["nodes"]
+
+
+def test_two_downs_at_once_both_shut_a_crashed_cluster_down(new_cluster):
+    (nodes := new_cluster(1)).kill()
+    with ThreadPoolExecutor() as pool:
+        downs = [pool.submit(gridshift, "down", nodes.location) for _ in range(4)]
+    assert {down.result()["nodes_stopped"] for down in downs} == {0}
 
 
 @pytest.mark.parametrize("command", ["run", "node", "precompute", "status", "plan"])

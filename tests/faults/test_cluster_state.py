@@ -300,6 +300,15 @@ def test_nodes_and_clients_are_refused_by_a_cluster_of_another_version(new_clust
         assert newest_lease(cluster) == lease
 
 
+def test_down_is_refused_while_nodes_of_another_version_are_stalled(new_cluster):
+    cluster = new_cluster(1)
+    pause(cluster.nodes[0].pid)
+    edit(newest_lease(cluster), {"protocol": 999, "release": "99.0.0"})
+    assert "99.0.0" in gridshift("down", cluster.location, status=2)["error"]
+    cluster.kill()
+    assert gridshift("down", cluster.location)["nodes_stopped"] == 0
+
+
 def test_down_leaves_the_launches_of_another_version(new_cluster):
     (cluster := new_cluster(1)).kill()
     (launch := cluster.location / "launches/manual-0000abcd").touch()

@@ -38,6 +38,7 @@ impl TokenCommand {
     pub async fn execute(self, output: Output) -> Result<ExitState> {
         match self {
             Self::Create(TokenHolder { cluster, user }) => {
+                refuse_a_copy(&cluster).await?;
                 let token = Tokens::of(&cluster)?.create(&user).await?.reveal();
                 output.answer(&json!({ "user": user, "token": token }), &token);
                 output.note(format_args!(
@@ -46,6 +47,7 @@ impl TokenCommand {
                 ));
             }
             Self::Revoke(TokenHolder { cluster, user }) => {
+                refuse_a_copy(&cluster).await?;
                 let revoked = Tokens::of(&cluster)?.revoke(&user).await?;
                 let text = format!("{} revoked", count(revoked as u64, "token"));
                 output.answer(&json!({ "user": user, "revoked": revoked }), text);
@@ -89,6 +91,7 @@ pub struct AllowCommand {
 impl AllowCommand {
     pub async fn execute(self, output: Output) -> Result<ExitState> {
         let policy = if self.functions || !(self.read.is_empty() && self.write.is_empty()) {
+            refuse_a_copy(&self.cluster).await?;
             // Nodes of another version could not read the policy afterwards.
             match Client::connect(&self.cluster, None).await {
                 Err(Error::NoCluster(_)) => {}
@@ -144,6 +147,16 @@ impl AllowCommand {
             )));
         }
         Ok(())
+    }
+}
+
+/// Refuses the copy of a running cluster, whose nodes would not see the change. No other error may keep
+/// access from being withdrawn.
+async fn refuse_a_copy(cluster: &Location) -> Result<()> {
+    let Ok(client) = Client::connect(cluster, None).await else { return Ok(()) };
+    match Box::pin(client.refuse_a_copy()).await {
+        Err(refusal @ Error::Refused(_)) => Err(refusal.into()),
+        _ => Ok(()),
     }
 }
 

@@ -179,7 +179,11 @@ async fn connect(address: &str) -> Result<()> {
 }
 
 async fn nodes(cluster: &Location) -> Result<String> {
-    let status = match (status_if_up(cluster).await, Client::connect(cluster, None).await) {
+    let client = Client::connect(cluster, None).await;
+    if let Ok(client) = &client {
+        Box::pin(client.refuse_a_copy()).await?;
+    }
+    let status = match (status_if_up(cluster).await, client) {
         (Some(status), _) => status,
         (None, Ok(client)) if !client.is_deserted().await.unwrap_or(true) => {
             let status = client.with_patience(CONNECT_TIMEOUT).status().await;

@@ -356,14 +356,18 @@ impl Client {
         Ok(true)
     }
 
-    /// Fails if nodes of another version are running. It calls none of them.
+    /// Fails if nodes of another version are running, or their coordinator has only stalled.
     pub async fn check_version(&self) -> Result<(), Error> {
-        match self.within_patience(Lease::newest(&self.store)).await? {
-            Some(Err(lease)) if lease.is_other_version && !self.is_deserted().await? => {
-                Err(Error::Incompatible(lease.to_string()))
-            }
-            _ => Ok(()),
+        let newest = self.within_patience(Lease::newest(&self.store)).await?;
+        let Some(lease) = newest.and_then(Result::err).filter(|lease| lease.is_other_version)
+        else {
+            return Ok(());
+        };
+        let is_stalled = async { self.if_stalled(lease.address.clone()?).await };
+        if self.is_deserted().await? && is_stalled.await.is_none() {
+            return Ok(());
         }
+        Err(Error::Incompatible(lease.to_string()))
     }
 
     /// The deadline for requests to a store.

@@ -52,13 +52,18 @@ impl Client {
     /// Returns the nodes that its lease names and that have stalled, or `None` if one has taken over.
     pub async fn shut_down_deserted(&self) -> Result<Option<Vec<Arc<str>>>, Error> {
         let newest = self.within_patience(Lease::newest(&self.store)).await?.and_then(Result::ok);
-        if !self.is_deserted().await? {
+        // The lease also changes if another command shuts the cluster down meanwhile.
+        let is_deserted = self.is_deserted().await?;
+        if !is_deserted && !self.is_shut_down().await? {
             return Ok(None);
         }
         let Some(last) = newest.filter(|lease| lease.state != LeaseState::ShutDown) else {
             return Ok(Some(Vec::new()));
         };
-        self.within_patience(last.try_shut_down(&self.store, NodeId(self.host.random()))).await?;
+        if is_deserted {
+            let nobody = NodeId(self.host.random());
+            self.within_patience(last.try_shut_down(&self.store, nobody)).await?;
+        }
         if !self.is_shut_down().await? {
             return Ok(None);
         }
@@ -69,7 +74,7 @@ impl Client {
 
     /// `address`, if it accepts connections and answers nothing. A kernel does so for a process that
     /// is stopped or swapped out.
-    async fn if_stalled(&self, address: Arc<str>) -> Option<Arc<str>> {
+    pub(super) async fn if_stalled(&self, address: Arc<str>) -> Option<Arc<str>> {
         timeout(CLIENT_RPC_TIMEOUT, tokio::net::TcpStream::connect(&*address)).await.ok()?.ok()?;
         let status = ClientRequest::Status.call(&*self.host, &address, CLIENT_RPC_TIMEOUT).await;
         status.is_err_and(|error| error.kind() == ErrorKind::TimedOut).then_some(address)

@@ -4,6 +4,8 @@
 //! So such a lease is replaced only after it has been unchanged for long, and then like any other:
 //! by put-if-absent of the next term. It is never removed, so no term is given twice (journal 047).
 
+use std::sync::Arc;
+
 use gridshift_runtime::Peer;
 use gridshift_tuning::Timeouts;
 use object_store::ObjectMeta;
@@ -30,6 +32,8 @@ pub(crate) struct UnusableLease {
     pub problem: String,
     pub is_other_version: bool,
     pub is_shut_down: bool,
+    /// The address of its holder, if it can be decoded and is held.
+    pub address: Option<Arc<str>>,
 }
 
 impl UnusableLease {
@@ -39,6 +43,12 @@ impl UnusableLease {
         file: ObjectMeta,
         read: Result<Option<Result<Lease, UnreadableRecord>>, Error>,
     ) -> Result<Lease, Self> {
+        let address = match &read {
+            Ok(Some(Ok(Lease { state: LeaseState::Held, holder, .. }))) => {
+                Some(holder.address.clone())
+            }
+            _ => None,
+        };
         let (problem, is_other_version, is_shut_down) = match read {
             Ok(Some(Ok(lease))) if lease.term != term => {
                 ("it names another term".into(), false, false)
@@ -57,7 +67,7 @@ impl UnusableLease {
             Ok(None) => ("it is listed, but absent".into(), false, false),
             Err(error) => (error.to_string(), false, false),
         };
-        Err(Self { term, file: file.into(), problem, is_other_version, is_shut_down })
+        Err(Self { term, file: file.into(), problem, is_other_version, is_shut_down, address })
     }
 
     /// Tries to create the next term's lease. Whoever does reports this one, if it is damaged.
