@@ -11,4 +11,4 @@ The sub-shuffle is then computed again, as after any replaced chunk. A marker th
 
 A marker that is replaced between its read and the leader's first listing of the inputs is still called corrupt, since nothing of it is left to see. That takes a read in the first moments of a sub-shuffle.
 
-**Test.** `tests/faults/test_jobs_on_updated_results.py`.
+**Test.** `tests/faults/test_jobs_on_updated_results.py`, in which that last case is expected to fail.

@@ -5,6 +5,7 @@ import pytest
 from support import wait_until
 from support.data.archives import chunk_path, weather, write
 from support.data.oracle import Request
+from support.servers.clouds import WebServer, files_in
 
 MARKER = b"Gridshift is deleting this object. " + b"7" * 32
 MAXIMUM = Request(reduce=("max",))
@@ -41,3 +42,19 @@ def test_a_marker_that_stays_is_not_called_corrupt(tmp_path, new_cluster, conten
 
     assert failed["failure"]["kind"] == kind
     assert failed["failure"]["objects"] == [str(chunk_path(source, 1))]
+
+
+@pytest.mark.xfail(reason="the leader finds no trace of the marker", raises=AssertionError)
+def test_a_marker_that_is_gone_before_the_leader_looks_is_not_called_corrupt(tmp_path, new_cluster):
+    weather(8).chunk(time=2).to_zarr(tmp_path / "in", zarr_format=2, consolidated=True)
+    markers = [MARKER] * 3  # A slow read is sent again beside the first.
+
+    def respond(request):
+        is_read = request.command == "GET" and request.headers.get("Range") != "bytes=0-34"
+        if is_read and request.path == "/in/t2m/1.0.0" and markers:
+            return 200, {"ETag": '"marker"'}, markers.pop()
+        return files_in(tmp_path)(request)
+
+    with WebServer(respond) as server:
+        ended = new_cluster(1).run(f"{server.origin}/in", tmp_path / "out", *MAXIMUM, status=None)
+    assert ended["state"] == "committed", ended["failure"]["kind"]
