@@ -1444,5 +1444,7 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [3563](3563-three-weaker-tests.md) Three tests that had got weaker
 - [3564](3564-checkpoints-and-recent-objects-run.md) Discarded checkpoints and repeated fetches, run
 - [3565](3565-a-marker-was-called-corrupt.md) A job on a result that was being updated called a chunk corrupt
+- [3566](3566-a-damaged-frame-was-acknowledged.md) A frame with a damaged header was acknowledged
 - [3567](3567-sharing-opened-the-stages-of-an-older-result.md) Sharing a result of 0.7.0 opened its earlier stages
 - [3568](3568-two-open-bugs-of-nodes.md) Links in closed folders, and a small node's program
+- [3569](3569-three-faults-of-the-operators-commands.md) Access changed in a copy, two downs at once, and stalled nodes of another version
