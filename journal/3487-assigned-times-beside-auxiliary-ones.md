@@ -9,3 +9,5 @@
 **Fix.** A dimension that the request labels before it first selects or groups by it is opened as xarray sees it.
 
 **Test.** `test_assigned_times_take_the_place_of_auxiliary_ones`.
+
+**What stays (s63).** Without an assignment, any other step that pins `Time` has the same conflict. `test_auxiliary_times_are_resampled_after_a_shift` is expected to fail.

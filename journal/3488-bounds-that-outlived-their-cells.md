@@ -10,4 +10,5 @@
 | A region on a larger grid had NaN among its bounds, and `cdo fldmean` gave NaN. | NaN marks unknown edges for `regrid`. A NetCDF file now leaves such bounds out. A Zarr result keeps them, for a later `regrid`. | `test_a_file_has_no_bounds_of_which_some_are_unknown` |
 
 Two are consequences of keeping bounds, and have an upgrade step: a thinned grid keeps its narrow cells (q12), and a store with time bounds takes no steps without them (q11).
+A move of up to 5% of the narrowest cell counts as rounding (s64). CESM's times that are moved from the end of their cells to the start lose their bounds, as in 0.7.0, since a lag of -1 has the same numbers (s61).
 Nearest labels that equal the old ones are such a thinning, also in an xarray Dataset.

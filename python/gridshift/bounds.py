@@ -67,7 +67,7 @@ class Bounds:
             candidates.append(self.pairs + turns)
             if np.ptp((moves - moves[0] + 180) % 360) < 0.001:
                 candidates.append(self.pairs + moves)
-                is_displaced = abs(moves - turns).min() > self.rounding / 50
+                is_displaced = abs(moves - turns).min() > self.rounding
             if np.allclose(new, -old.astype(float)):
                 candidates.append(-self.pairs.astype(float))
         for number, pairs in enumerate(candidates):
@@ -86,7 +86,7 @@ class Bounds:
         is_lagged = ((old == low) & (new == high) | (old == high) & (new == low)) & (low != high)
         if is_lagged.any() or len(np.unique(old)) < len(np.unique(new)):
             return True
-        if not self.are_numbers or (abs(new.astype(float) - old) <= 0.001 * (high - low)).all():
+        if not self.are_numbers or (abs(new.astype(float) - old) <= self.rounding).all():
             return False
         # The cells that were nearest to a coarser grid's have gaps between them.
         gaps = np.sort(low.ravel())[1:] - np.sort(high.ravel())[:-1].astype(float)

@@ -259,3 +259,8 @@ def test_a_file_has_no_bounds_of_which_some_are_unknown(names, tmp_path):
 @pytest.mark.parametrize("lon", ["ds.lon + 5", "(ds.lon + 185) % 360 - 180"])
 def test_a_grid_that_is_displaced_within_its_cells_has_no_bounds(lon, names):
     assert "lon_bnds" not in names["ds"].assign_coords(lon=eval(lon, names))
+
+
+def test_rounded_labels_of_two_bands_keep_their_bounds(names):
+    bands = names["ds"].isel(lat=[0, 1, 10, 11])
+    assert "lat_bnds" in bands.assign_coords(lat=bands.lat + np.array([0.1, -0.1, 0.1, 0]))

@@ -1,6 +1,7 @@
 """Each call of a random function draws its own numbers, as a bootstrap needs."""
 
 import random
+import types
 
 import numpy as np
 import pytest
@@ -85,3 +86,19 @@ def test_a_function_without_a_trial_finds_its_result_current(tmp_path):
     for _ in range(2):
         x.reduce(model, "time", model=held).to_zarr(tmp_path / "out")
     assert held.random() == np.random.RandomState(1).random()
+
+
+def test_a_generator_inside_an_argument_gives_each_cell_and_call_other_numbers():
+    model = types.SimpleNamespace(rng=np.random.default_rng(1))
+    options = {"kwargs": {"model": model}, "vectorize": True}
+
+    def call():
+        x = gridshift.source(X)
+        return gridshift.apply_ufunc(lambda _, model: model.rng.random(), x, **options).values
+
+    assert_all_differ([call(), call()])
+
+
+def test_equal_calls_are_merged_under_one_name():
+    x = gridshift.source(X)
+    assert [*gridshift.merge([x.reduce(np.max, "time") for _ in range(2)])] == ["x"]

@@ -122,9 +122,10 @@ def concat(objs: Iterable[Any], dim: Any, *, fill_value: Any = None, **options: 
     return result._with_coordinates(sent, bounds)
 
 
-def are_one_variable(variables: Sequence[Variable]) -> bool:
+def are_one_variable(variables: Sequence[Variable], merges_calls: bool = False) -> bool:
     """Whether all `variables` are made in the same way from the same sources."""
-    _, indices = logical_plan.operators([variable.node for variable in in_one_source(variables)])
+    nodes = [variable.node for variable in in_one_source(variables)]
+    _, indices = logical_plan.operators(nodes, merges_calls=merges_calls)
     return len(set(indices)) == 1
 
 

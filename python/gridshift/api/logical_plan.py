@@ -112,7 +112,7 @@ def with_all_inputs(nodes: Iterable[Node]) -> set[Node]:
 
 
 def operators(
-    nodes: Sequence[Node], units: Units | None = None
+    nodes: Sequence[Node], units: Units | None = None, merges_calls: bool = False
 ) -> tuple[list[dict[str, Any]], list[int]]:
     """The distinct operators that `nodes` need, in order, and the index of each node."""
     by_text: dict[str, int] = {}
@@ -121,7 +121,7 @@ def operators(
 
     def add(operator: dict[str, Any]) -> int:
         text = json.dumps(operator, default=_plain_value)
-        if operator["op"] == "function":
+        if operator["op"] == "function" and not merges_calls:
             # A function may be random, so equal calls stay apart (journal 3486). Each has a `code`.
             equal = calls.setdefault(text, [])
             equal += {id(operator["code"])} - {*equal}

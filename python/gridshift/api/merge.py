@@ -59,7 +59,7 @@ def merge(
         having = [at for at, dataset in enumerate(datasets) if name in dataset._written]
         each = [datasets[at]._written[name] for at in having]
         variables[name] = each[0]
-        if each[1:] and compat != "override" and not are_one_variable(each):
+        if each[1:] and compat != "override" and not are_one_variable(each, merges_calls=True):
             pairs = itertools.combinations([given[at][name].indexes for at in having], 2)
             if compat != "no_conflicts" or fill_value is not None or any(map(_overlap, pairs)):
                 raise RequestRefused(

@@ -88,6 +88,9 @@ def without_coordinates_of(template: Callable[[], Any], operand: Any) -> Any:
 
 def holding(name: str, coordinate: AnyVariable, bounds: Bounds | None = None) -> Variable:
     """A literal whose only purpose is its `coordinate`, with any `bounds` of that."""
+    dates = (coordinate.values, bounds.pairs) if bounds else ()
+    if len({label_notes.note_for(own) for own in dates if own.dtype.kind == "O"}) > 1:
+        bounds = None  # They were left behind in another calendar.
     if bounds and bounds.pairs.size <= _MAX_ELEMENTS:
         return _holding_bounds(name, coordinate, bounds)
     if bounds:

@@ -279,7 +279,11 @@ def fresh(value: Any) -> Any:
     # SciPy's distributions hold one.
     held = getattr(value, "random_state", None)
     try:
-        return copy.deepcopy(value, {id(held): held} if isinstance(held, GENERATORS) else {})
+        shared: dict[int, Any] = {id(held): held} if isinstance(held, GENERATORS) else {}
+        copied = copy.deepcopy(value, memo := dict(shared))
+        # The memo lists all that was copied under its own id.
+        inner = {id(own): own for own in memo.get(id(memo), ()) if isinstance(own, GENERATORS)}
+        return copy.deepcopy(value, shared | inner) if inner else copied
     except TypeError:  # It holds a module, for example.
         return value
 
