@@ -14,6 +14,8 @@
 | The coordinator does it | It would write outside DEST with the nodes' rights, and parse users' documents. |
 | **The client does it** | Chosen. |
 
+Independent testing of this fix found five faults. An edit of a group ignored the labels that it inherits (t01), which the refusal had hidden. The hidden result of another call was listed as a group (t06), and is now left out. A rectilinear group closed all others to stock readers (t05), and now loses its entries instead. The root got the writer's umask (t10), and now keeps its mode, group and ACL. A group that is a link was missed (t11), so both spellings of the path are followed.
+
 **Cost.** Two reads after each job and each edit, and a listing of the group where a root lists it. A root that the client cannot write gives a warning, since the job has committed.
 
 **What stays.** No client is there after a submitted job for which nobody waits. `wait`, a holder of a token and a plain run on a cluster do not look into a bucket, for which they may have no credentials. `test_a_submitted_update_that_nobody_waits_for_is_seen` is expected to fail.

@@ -11,5 +11,6 @@
 **Cost.** An edit writes one more file, and removes its predecessor's. `verify` reads the chunks behind manifests that another program has rewritten, even without checksums being asked for.
 
 **What stays.** Nothing is recorded of an expired edit of 0.7.0, or of the labels of a collected coordinate with several chunks or none.
+After a collection, a chunk that was written again with equal values in other bytes, or left out as empty, counts as changed (t02). Only checksums of files are left, and passing it would pass any values. `test_a_chunk_in_other_bytes_is_no_damage_after_a_collection` is expected to fail.
 
 **Tests.** `test_an_amended_title_is_no_damage`, `test_verify_knows_the_values_after_a_collection` and `test_a_title_that_is_amended_into_a_run_is_kept`.

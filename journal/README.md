@@ -1404,8 +1404,10 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [3404](3404-a-tile-that-has-come-hid-a-lost-one.md) Chunks that had come hid those that were lost
 - [3405](3405-stations-with-declared-ids.md) A station with a declared id could not get another height
 - [3406](3406-verify-after-an-amendment-or-a-collection.md) `verify` was wrong after an amendment, and after a garbage collection
+- [3407](3407-an-append-hid-lost-chunks.md) An append let a queued update fill lost years with NaN
 - [3408](3408-chunks-of-a-markers-length.md) Chunks of 67 bytes were not masked
 - [3409](3409-what-stays-open-about-updates.md) Known issues about updates, deletions and repositories that stay
+- [3410](3410-absences-were-recorded-too-early.md) Absent chunks were recorded as they were at the first planning
 - [3440](3440-a-killed-append-left-an-unconsolidated-variable-short.md) A killed append left an unconsolidated variable too short
 - [3441](3441-an-edit-of-the-root-unaligned-its-tree.md) An edit of the root left its tree unaligned
 - [3442](3442-units-that-an-edit-did-not-notice.md) Units that an edit did not notice

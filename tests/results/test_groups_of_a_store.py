@@ -93,6 +93,42 @@ def test_a_root_in_a_bucket_shows_a_change(s3, source, how):
     assert seen(s3.path(root)).equals(DATA.t2m)
 
 
+def test_a_root_keeps_its_mode(cluster, source, root):
+    cluster.run(source, root / "daily", EARLY)
+    zarr.consolidate_metadata(root)
+    (root / "zarr.json").chmod(0o660)
+    cluster.run(source, root / "daily", "--update")
+    assert seen(root).equals(DATA.t2m)
+    assert (root / "zarr.json").stat().st_mode & 0o777 == 0o660
+
+
+def test_a_group_that_is_a_link_is_seen(cluster, source, root, tmp_path):
+    cluster.run(source, tmp_path / "elsewhere", EARLY)
+    (root / "daily").symlink_to(tmp_path / "elsewhere")
+    zarr.consolidate_metadata(root)
+    cluster.run(source, root / "daily", "--update")
+    assert seen(root).equals(DATA.t2m)
+
+
+def test_a_rectilinear_group_leaves_the_others_readable(cluster, source, root):
+    for group in ("daily", "other"):
+        cluster.run(source, root / group)
+    zarr.consolidate_metadata(root)
+    long = write(weather(70, (3, 4)), source.with_name("long.zarr"), {})
+    cluster.run(long, root / "other", "--overwrite", "--chunks=time=month", "--layout=rectilinear")
+    assert list(zarr.open_consolidated(root)) == ["daily"]
+    assert seen(root).equals(DATA.t2m)
+
+
+def test_a_hidden_result_does_not_become_a_group(cluster, source, root):
+    DATA.isel(time=slice(4)).to_zarr(root, group="daily")
+    for hidden in (".gridshift-1f.zarr", ".below.gridshift-new"):
+        zarr.create_group(root / "daily" / hidden)
+    gs.source(source).isel(time=[4]).to_zarr(root / "daily", append_dim="time", threads=1)
+    assert seen(root).sizes["time"] == 5
+    assert not list(zarr.open_consolidated(root)["daily"].group_keys())
+
+
 def test_a_root_that_cannot_be_written_is_named(cluster, source, root):
     cluster.run(source, root / "daily", EARLY)
     zarr.consolidate_metadata(root)

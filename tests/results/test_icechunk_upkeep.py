@@ -9,6 +9,9 @@ import subprocess
 import icechunk
 import pytest
 import zarr
+from numcodecs import Zstd
+from zarr.core.buffer import default_buffer_prototype
+from zarr.core.sync import sync
 
 import gridshift as gs
 from support import files, gridshift, start, tree_hashes
@@ -170,6 +173,26 @@ def test_verify_knows_the_values_after_a_collection(dest, edits, changed):
     problems = gridshift("verify", dest, status=int(bool(changed)))["findings"]
     assert [problem["key"] for problem in problems] == [f"/{changed}"] * bool(changed)
     assert len(files(dest / "__gridshift/contents/edit")) <= 1
+
+
+@pytest.mark.xfail(reason="only the checksums of its files are left", raises=AssertionError)
+def test_a_chunk_in_other_bytes_is_no_damage_after_a_collection(dest):
+    with commit(dest) as store:
+        stored = sync(store.get(key := "t2m/c/0/0/0", default_buffer_prototype()))
+        again = Zstd(level=1, checksum=True).encode(Zstd().decode(stored.to_bytes()))
+        sync(store.set(key, type(stored).from_bytes(again)))
+    expire(dest)
+    gridshift("verify", dest)
+
+
+@pytest.mark.xfail(reason="only a coordinate of one chunk has a digest", raises=AssertionError)
+def test_verify_knows_a_long_coordinate_after_a_collection(cluster, tmp_path):
+    source = write(weather(2, (40_000, 1)), tmp_path / "in", {})
+    cluster.run(source, dest := tmp_path / "out.icechunk", *MAX)
+    with commit(dest) as store:
+        zarr.open_array(store, path="lat")[-1] = -999
+    expire(dest)
+    gridshift("verify", dest, status=1)
 
 
 def test_an_update_still_notices_an_edit_after_expiry(cluster, source, dest):

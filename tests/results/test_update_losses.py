@@ -420,6 +420,69 @@ def test_a_chunk_that_is_lost_after_the_planning_is_not_filled(new_cluster, s3, 
     assert xr.open_zarr(s3.path(dest)).t2m.equals(DATA.t2m.resample(time="YS").max())
 
 
+@pytest.mark.parametrize("is_pruned", [True, False])
+def test_an_append_after_the_planning_hides_no_lost_chunk(new_cluster, s3, tmp_path, is_pruned):
+    source = write(DATA.isel(time=slice(1095)), tmp_path / "in", {"time": 365})
+    t2m = gridshift.source(source, absent_chunks="fill").t2m
+    summers = t2m.sel(time=t2m.time.dt.month.isin([6, 7, 8])).resample(time="YS").max()
+    summers.plan().save(plan := tmp_path / "plan.json")
+    request = (source, dest := f"{s3.bucket()}/out", "--plan", plan, "--update")
+    support.gridshift("run", *request, env=s3.env)
+    before = xr.load_dataset(s3.path(dest), engine="zarr")
+    zarr.open_array(source / "t2m")[0, 0, 0] = 0
+    with Gate(s3, rb"PUT \S*/intent") as gate:
+        nodes = new_cluster(1, env=gate.node_env())
+        job = nodes.submit(*request)
+        if is_pruned:
+            (source / "t2m/c/0/0/0").unlink()
+        DATA.isel(time=[1095]).drop_vars(["lat", "lon"]).to_zarr(source, append_dim="time")
+        gate.deliver()
+        ending = nodes.wait(job, status=int(is_pruned))
+    assert ("lost chunks" in str(ending["error"])) == is_pruned
+    assert xr.open_zarr(s3.path(dest)).t2m.equals(before.t2m)
+
+
+@pytest.mark.parametrize("name", ["out", "out.icechunk"])
+@pytest.mark.parametrize("flags", [(), ("--update",)], ids=["run", "update"])
+def test_a_chunk_that_comes_after_the_planning_is_missed_later(
+    new_cluster, s3, tmp_path, name, flags
+):
+    source, dest = write(DATA, tmp_path / "in", {"time": 365}), f"{s3.bucket()}/{name}"
+    late = (chunk := source / "t2m/c/2/0/0").rename(tmp_path / "late")
+    request = (source, dest, *YEARLY, "--absent-chunks=fill")
+    with Gate(s3, rb"PUT \S*/intent") as gate:
+        nodes = new_cluster(1, env=gate.node_env())
+        nodes.submit(*request, *flags)
+        nodes.kill()
+    late.rename(chunk)
+    nodes = new_cluster(1, env=s3.env)
+    nodes.run(*request)
+    chunk.unlink()
+    assert "lost chunks" in nodes.run(*request, "--update", status=2)["error"]
+
+
+@pytest.mark.parametrize("name", ["out", "out.icechunk"])
+@pytest.mark.parametrize("first", [(), ("--update",)], ids=["run", "update"])
+def test_a_run_that_has_failed_for_an_absent_chunk_may_be_filled(cluster, tmp_path, name, first):
+    source = write(DATA, tmp_path / "in", {"time": 365})
+    (source / "t2m/c/3/0/0").unlink()
+    request = (source, tmp_path / name, *YEARLY)
+    cluster.run(*request, *first, status=1)
+    cluster.run(*request, *first, "--absent-chunks=fill")
+    cluster.run(*request, "--update", "--absent-chunks=fill")
+    (source / "t2m/c/0/0/0").unlink()
+    assert "lost chunks" in refusal(cluster, *request, "--absent-chunks=fill")
+
+
+def test_filling_a_failed_run_loses_nothing_that_it_has_committed(cluster, tmp_path):
+    source = write(DATA, tmp_path / "in", {"time": 365})
+    cluster.run(*(request := (source, dest := tmp_path / "out", *YEARLY, "--update")))
+    max(dest.glob("__gridshift/*/slots/*")).unlink()
+    (source / "t2m/c/0/0/0").unlink()
+    assert "lose data" in cluster.run(*request, "--absent-chunks=fill", status=1)["error"]
+    assert xr.open_zarr(dest).t2m.equals(DATA.t2m.resample(time="YS").max())
+
+
 @pytest.mark.parametrize("lost", [range(365), [700], [1460]], ids=["first", "middle", "last"])
 @pytest.mark.parametrize(
     "combine",

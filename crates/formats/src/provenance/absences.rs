@@ -285,8 +285,14 @@ impl<'a> ChunkSurvey<'a> {
             }
         }
         let [present_of_old, present_of_new] = sums.map(|(all, absent)| 1.0 - absent / all);
-        let shares =
-            UnknownGaps { present_of_old, present_of_new, is_regular, lacks_tiles, lacks_end };
+        let shares = UnknownGaps {
+            present_of_old,
+            present_of_new,
+            is_regular,
+            lacks_tiles,
+            lacks_end,
+            is_base_unfinished: false,
+        };
         Ok((sums[0].1 > 0.0).then_some(Gaps { shares, may_roll }))
     }
 

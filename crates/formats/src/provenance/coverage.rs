@@ -100,6 +100,11 @@ impl Coverage {
         Ok(coverage)
     }
 
+    /// Whether its plan fails on any absent chunk.
+    pub fn fills_nothing(&self) -> bool {
+        self.variables.iter().all(|own| own.chunk_shape.is_empty() && own.absences.is_empty())
+    }
+
     /// Returns the number of the axis on which these `coordinates` identify the elements that are `read`.
     fn add_axis(
         &mut self,

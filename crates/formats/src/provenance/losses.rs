@@ -35,10 +35,10 @@ struct Located<'a> {
 
 /// Describes the first part of `coverage` that `sources` cannot give again.
 ///
-/// A chunk that is smaller than it was may be absent because it never held a value. If there are such, it adds
-/// all that is filled to the `doubtful` readings.
+/// A chunk that is smaller than it was may be absent because it never held a value. So may any, if the
+/// coverage `is_unsurveyed`. If there are such, it adds all that is filled to the `doubtful` readings.
 pub(super) async fn first_loss<'a>(
-    coverage: &'a Coverage,
+    (coverage, is_unsurveyed): (&'a Coverage, bool),
     sources: &'a Sources<'a>,
     survey: &mut ChunkSurvey<'_>,
     doubtful: &mut Vec<EarlierReading<'a>>,
@@ -84,7 +84,7 @@ pub(super) async fn first_loss<'a>(
         {
             let shape = chunk_shape(sources.catalog.dataset(), successor.qualified);
             let is_finer = shape.iter().zip(&old.chunk_shape).any(|(now, before)| now < before);
-            if !(is_finer && successor.fills && selection.iter().all(is_read)) {
+            if !((is_finer || is_unsurveyed) && successor.fills && selection.iter().all(is_read)) {
                 return Ok(Some(format!(
                     "{called} has lost chunks that it had, such as {index:?}"
                 )));

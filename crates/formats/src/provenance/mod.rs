@@ -25,6 +25,7 @@ use gridshift_storage::{
     UpdateBase,
 };
 use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
 
 pub use self::absences::ChunkLookups;
 use self::{
@@ -69,6 +70,21 @@ impl Provenance {
         let damaged = "has a damaged record of its sources, so it needs --overwrite";
         serde_json::from_str(text).map_err(|_| refusal(dest, damaged.into()))
     }
+}
+
+/// The `planned` provenance with the elements and absences of one that was `surveyed` later, if they differ.
+pub fn with_elements_of(planned: &str, surveyed: &str) -> Option<String> {
+    #[derive(Serialize, Deserialize)]
+    struct Parts<'a> {
+        #[serde(borrow)]
+        elements: &'a RawValue,
+        #[serde(borrow)]
+        attributes: &'a RawValue,
+    }
+    let planned: Parts = serde_json::from_str(planned).ok()?;
+    let Parts { elements, .. } = serde_json::from_str(surveyed).ok()?;
+    let differs = elements.get() != planned.elements.get();
+    serde_json::to_string(&Parts { elements, ..planned }).ok().filter(|_| differs)
 }
 
 /// Whether a job with the `new` provenance writes every attribute that the `old` one has, but for its `history`.
@@ -164,11 +180,17 @@ impl PlannedResult<'_> {
                 None => is_exact = false,
             }
         }
+        // A run that has failed for an absent chunk has recorded none, though it never had that one.
+        let is_unsurveyed = provenance.coverage.as_ref().is_some_and(Coverage::fills_nothing)
+            && sources.variables.iter().any(|variable| variable.fills)
+            && dest.is_first_run_unfinished().await?;
         let mut doubtful = Vec::new();
         let loss = match (&provenance.coverage, &provenance.first_coverage) {
-            (Some(coverage), _) => losses::first_loss(coverage, sources, survey, &mut doubtful)
-                .await?
-                .or_else(|| series::first_loss(coverage, sources)),
+            (Some(coverage), _) => {
+                losses::first_loss((coverage, is_unsurveyed), sources, survey, &mut doubtful)
+                    .await?
+                    .or_else(|| series::first_loss(coverage, sources))
+            }
             (None, Some(first)) => {
                 doubtful = first.readings(sources);
                 first.first_loss(sources)
@@ -178,10 +200,12 @@ impl PlannedResult<'_> {
         if loss.is_none()
             && let Some(gaps) = survey.gaps(&doubtful).await?
         {
-            if gaps.may_roll || gaps.shares.exceed(dest.counts_with_filling().await?) {
+            if !is_unsurveyed
+                && (gaps.may_roll || gaps.shares.exceed(dest.counts_with_filling().await?))
+            {
                 return Ok(Some("its source lacks chunks that it seems to have had".into()));
             }
-            *unknown = Some(gaps.shares);
+            *unknown = Some(UnknownGaps { is_base_unfinished: is_unsurveyed, ..gaps.shares });
         }
         if loss.is_some() || is_exact && provenance.coverage.is_some() {
             return Ok(loss);

@@ -7,12 +7,17 @@ use super::{
     BOOKKEEPING, Destination,
     client::{listing::ListedChild, place::replacing},
 };
-use crate::Result;
+use crate::{Result, fs::OpenRoot};
 
 /// The largest such document. Only clients read them.
 const MAX_DOCUMENT_BYTES: u64 = 1 << 30;
 /// How often a document is made anew, if other programs keep replacing it.
 const MAX_REWRITES: usize = 8;
+
+/// Whether `name` is that of the bookkeeping, or of a hidden result of an edit or an overwrite.
+fn is_working_folder(name: &str) -> bool {
+    name == BOOKKEEPING || name.starts_with('.') && name.contains(".gridshift-")
+}
 
 impl Destination {
     /// The document at `key`, if there is one.
@@ -20,11 +25,13 @@ impl Destination {
         self.client.read(&self.final_key(key)?, MAX_DOCUMENT_BYTES).await
     }
 
-    /// The keys of the folders directly in `folder`, without that of the bookkeeping.
+    /// The keys of the folders directly in `folder`, without those in which Gridshift works.
     pub async fn folders_in(&self, folder: &str) -> Result<Vec<String>> {
         let folder = if folder.is_empty() { Path::default() } else { self.final_key(folder)? };
         let key = |child| match child {
-            ListedChild::Folder(key) if key.filename() != Some(BOOKKEEPING) => Some(key.into()),
+            ListedChild::Folder(key) if !key.filename().is_some_and(is_working_folder) => {
+                Some(key.into())
+            }
             _ => None,
         };
         self.client.list(&folder, u64::MAX, key).await
@@ -48,7 +55,11 @@ impl Destination {
                         return Ok(());
                     }
                 } else if self.document(key).await? == Some(old) {
-                    return self.client.write(path, new).await;
+                    let key = key.to_owned();
+                    let replace = move |root: std::io::Result<OpenRoot>| {
+                        root?.replace_keeping_access(&key, new.into())
+                    };
+                    return self.client.in_folder("write", replace).await.map(drop);
                 }
             }
             Err(self.occupied("keeps being changed by others".into()))

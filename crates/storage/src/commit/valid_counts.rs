@@ -11,7 +11,8 @@ use crate::Result;
 const ROUNDING: f64 = 1e-13;
 
 /// Absent chunks in the sources of an update, of which nobody knows whether its base has read them.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[allow(clippy::struct_excessive_bools, reason = "they are independent findings")]
 pub struct UnknownGaps {
     /// The share of the base's input elements whose chunks are there now.
     pub present_of_old: f64,
@@ -25,6 +26,9 @@ pub struct UnknownGaps {
     /// Whether the base's last step has no chunk now.
     #[serde(default)]
     pub lacks_end: bool,
+    /// Whether the base is a run that filled nothing and was not finished. Only what it has committed counts.
+    #[serde(default)]
+    pub is_base_unfinished: bool,
 }
 
 impl UnknownGaps {
@@ -43,11 +47,16 @@ impl UnknownGaps {
         let mut alike: Vec<_> =
             old.iter().map(|own| (sum(old, &own.label), sum(new, &own.label))).collect();
         alike.retain(|(before, now)| before.counts.planned == now.counts.planned);
+        if self.is_base_unfinished {
+            return alike.len() == old.len()
+                && alike.iter().all(|(before, now)| now.counts.valid >= before.counts.valid);
+        }
         let [before, now] = [old, new].map(|all| valid_share(total(all.iter()).counts));
+        // Steps that have come change a baseline, and with it the files of every period.
+        let has_gained = alike.iter().any(|(before, now)| now.counts.valid > before.counts.valid);
         // A gap that has moved leaves the counts as they were, but not the result (journals 3015, 3404).
         let is_kept = |(before, now): &(Reading, Reading)| {
-            let may_differ =
-                self.is_regular && (!self.lacks_end || now.counts.valid > before.counts.valid);
+            let may_differ = self.is_regular && (!self.lacks_end || has_gained);
             holds(valid_share(before.counts), valid_share(now.counts))
                 && (may_differ || before.files == now.files)
         };
@@ -66,7 +75,7 @@ impl UnknownGaps {
     }
 }
 
-/// A sub-shuffle that may have filled absent chunks.
+/// What a sub-shuffle has read and written.
 #[derive(Default)]
 struct Reading {
     label: String,
@@ -102,15 +111,26 @@ fn valid_share(counts: Counts) -> f64 {
 }
 
 impl Destination {
-    /// The sub-shuffles of `revision` that may have filled absent chunks.
-    async fn filling_sub_shuffles(&self, revision: Revision) -> Result<Vec<Reading>> {
+    /// Whether DEST holds only a first run, of which some sub-shuffles have not committed.
+    pub async fn is_first_run_unfinished(&self) -> Result<bool> {
+        let Some(id) = self.claim_id().await? else { return Ok(false) };
+        let first = Revision::first(id);
+        if self.history(id).await?.visible() != [first] {
+            return Ok(false);
+        }
+        let planned = self.contents_of_other(first).await?.limits.sub_shuffles;
+        Ok((self.readings(first, true).await?.len() as u64) < planned)
+    }
+
+    /// The committed sub-shuffles of `revision`: `all`, or those that may have filled absent chunks.
+    async fn readings(&self, revision: Revision, all: bool) -> Result<Vec<Reading>> {
         let limits = self.contents_of_other(revision).await?.limits;
         let counts = |_, read: Result<Committed>| {
             let manifest = read?.manifest;
             let (files, count_files) = (checksums(&manifest, ""), checksums(&manifest, "_count/"));
             let reading =
                 Reading { label: manifest.label, counts: manifest.counts, files, count_files };
-            Ok(manifest.may_have_filled.then_some(reading))
+            Ok((all || manifest.may_have_filled).then_some(reading))
         };
         self.map_manifests(revision, &limits, counts).await
     }
@@ -119,7 +139,7 @@ impl Destination {
     pub async fn counts_with_filling(&self) -> Result<Counts> {
         let Some(id) = self.claim_id().await? else { return Ok(Counts::default()) };
         let history = self.history(id).await?;
-        let all = self.filling_sub_shuffles(history.incoming.unwrap_or(history.current)).await?;
+        let all = self.readings(history.incoming.unwrap_or(history.current), false).await?;
         Ok(total(all.iter()).counts)
     }
 
@@ -130,8 +150,8 @@ impl Destination {
         base: Revision,
         gaps: &UnknownGaps,
     ) -> Result<()> {
-        let old = self.filling_sub_shuffles(base).await?;
-        if gaps.are_old(&old, &self.filling_sub_shuffles(revision).await?) {
+        let old = self.readings(base, gaps.is_base_unfinished).await?;
+        if gaps.are_old(&old, &self.readings(revision, gaps.is_base_unfinished).await?) {
             return Ok(());
         }
         Err(self.occupied(
@@ -155,9 +175,13 @@ mod tests {
             [Reading { counts, files: at as u64, ..Reading::default() }]
         });
         let (present_of_old, present_of_new) = (0.75, 0.75);
-        let (is_regular, lacks_tiles, lacks_end) = (true, true, false);
-        let gaps =
-            UnknownGaps { present_of_old, present_of_new, is_regular, lacks_tiles, lacks_end };
+        let gaps = UnknownGaps {
+            present_of_old,
+            present_of_new,
+            is_regular: true,
+            lacks_tiles: true,
+            ..UnknownGaps::default()
+        };
         gaps.are_old(&old, &new)
     }
 

@@ -169,6 +169,30 @@ impl OpenRoot {
         unfinished.finish(true)
     }
 
+    /// Like [`Self::replace`], but the file keeps its group, mode and ACL.
+    pub fn replace_keeping_access(&self, key: &str, bytes: Vec<u8>) -> io::Result<()> {
+        use std::os::unix::fs::{MetadataExt, fchown};
+
+        use rustix::fs::{XattrFlags, fgetxattr, fsetxattr};
+        const ACL: &str = "system.posix_acl_access";
+        let old = self.find(key)?.open()?;
+        let (seen, unfinished) = (old.metadata()?, self.prepare(key)?.begin_file()?);
+        // Only root may give a file away, and the group matters only if it has other rights than everybody.
+        fchown(&unfinished.file, Some(seen.uid()), None).ok();
+        let grouped = fchown(&unfinished.file, None, Some(seen.gid()));
+        if (seen.mode() >> 3 ^ seen.mode()) & 0o7 != 0 {
+            grouped?;
+        }
+        // Some file systems have no modes, and no ACLs.
+        unfinished.file.set_permissions(seen.permissions()).ok();
+        let mut acl = vec![0; 1 << 16];
+        if let Ok(len) = fgetxattr(&old, ACL, &mut acl[..]) {
+            fsetxattr(&unfinished.file, ACL, &acl[..len], XattrFlags::empty())?;
+        }
+        unfinished.write_at(0, &bytes.into())?;
+        unfinished.finish(true)
+    }
+
     /// Durably moves the folder `from` to `to`, or `exchanges` the two. False if the file system cannot do that.
     pub fn rename_folder(&self, from: &str, to: &str, exchanges: bool) -> io::Result<bool> {
         let (source, target) = (self.find(from)?, self.find(to)?);

@@ -14,7 +14,7 @@ use std::{
 use futures::{StreamExt, TryStreamExt, stream};
 use gridshift_failure::{Failure, FailureKind};
 use gridshift_runtime::Rpc;
-use gridshift_scheduler::{EndReason, Job};
+use gridshift_scheduler::{EndReason, Job, JobRecord};
 use gridshift_shuffle::{Outcome, Recheck, WorkerContext};
 use gridshift_storage::{Claim, ManifestSummary, RecentSince};
 use tokio::time::{Instant, sleep};
@@ -52,13 +52,21 @@ impl FinalCheck {
         if is_checked && !was_cancelled && !job.record().subscribers.has_joined() {
             return Ok(());
         }
+        // If the inputs are still as they were read after the survey, it has seen what the job has.
+        let surveyed = Box::pin(self.planner.survey_absences(&self.context, job)).await;
         let turn = AtomicUsize::default();
         let check = |number: usize| self.check(job, &manifests[number], &turn);
         let checks = stream::iter(0..manifests.len()).map(check);
         checks.buffered(CONCURRENT_CHECKS).try_collect::<()>().await.map_err(EndReason::failed)?;
-        Box::pin(self.planner.check_fills_no_lost_chunk(&self.context, job))
-            .await
-            .map_err(EndReason::failed)
+        let JobRecord { submission, claim, .. } = job.record();
+        if let Some((surveyed, claim)) = surveyed.map_err(EndReason::failed)?.zip(*claim)
+            && let Ok(dest) = self.context.destination(&submission.dest)
+        {
+            let corrected = |planned: &str| gridshift_formats::with_elements_of(planned, &surveyed);
+            // An outage of DEST shows in the next step, which outlasts it.
+            Box::pin(dest.correct_provenance(claim, corrected)).await.ok();
+        }
+        Ok(())
     }
 
     /// Checks one sub-shuffle. `turn` counts the nodes that have given up on the job's checks.

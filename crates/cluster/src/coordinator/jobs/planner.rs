@@ -19,11 +19,11 @@ use gridshift_formats::{
     AlsoRead, Catalog, CatalogQuery, ChunkLookups, Error as FormatError, InputSearch,
     PlannedResult, SourceError, open_catalog, request_hash, result_metadata,
 };
-use gridshift_plan::{AbsentChunks, LogicalPlan};
+use gridshift_plan::{AbsentChunks, LogicalPlan, PhysicalPlan};
 use gridshift_runtime::{Host, Rpc, Sandbox, SandboxCall, SandboxError, subprocess::TimedOut};
 use gridshift_scheduler::{Job, JobPlan, JobRecord};
 use gridshift_storage::{
-    Claim, Location, ReadAccess, Requester, ResultMetadata, StoreProvider, WithoutPrivateResults,
+    Location, ReadAccess, Requester, ResultMetadata, StoreProvider, WithoutPrivateResults,
     WriteMode,
 };
 use serde::{Deserialize, Serialize};
@@ -73,6 +73,8 @@ pub(crate) struct PlanRequest {
     pub lookups: ChunkLookups,
     /// How long a file must have been at rest before its index is cached.
     pub settle_time: Duration,
+    /// The encoded physical plan of a job that has run. Only its provenance is then made anew.
+    pub finished: Option<Bytes>,
 }
 
 /// What planning returns: all that the coordinator needs to know of the source.
@@ -165,9 +167,21 @@ impl Planner {
         &self,
         context: &CoordinatorContext,
         job: JobId,
+        asker: (&Caller, ReadAccess, Option<Requester>),
+        submission: (&Submission, bool),
+        replaced: &[Location],
+    ) -> Result<PlannedJob, Error> {
+        self.call(context, job, asker, submission, (replaced, None)).await
+    }
+
+    /// Like [`Self::plan`], perhaps for a job that has [`finished`](PlanRequest::finished).
+    async fn call(
+        &self,
+        context: &CoordinatorContext,
+        job: JobId,
         (caller, access, requester): (&Caller, ReadAccess, Option<Requester>),
         (submission, is_rerun): (&Submission, bool),
-        replaced: &[Location],
+        (replaced, finished): (&[Location], Option<Bytes>),
     ) -> Result<PlannedJob, Error> {
         let Submission { source, request, .. } = submission;
         let quota = self.quota.share_of(caller);
@@ -197,6 +211,7 @@ impl Planner {
             compared: 0,
             lookups: ChunkLookups::default(),
             settle_time: self.settle_time,
+            finished,
         };
         let has_store = host.stores().store_id(source).is_some();
         let is_waiting = || has_store && self.sandbox.is_contended();
@@ -230,19 +245,23 @@ impl Planner {
         }
     }
 
-    /// Plans an update again if its `job` has filled absent chunks, since they may have been lost after the first plan.
-    pub async fn check_fills_no_lost_chunk(
+    /// The provenance of the complete `job` with the chunks that are absent now, if it has filled any. Some may have
+    /// come or been lost since it was planned (journals 3407, 3410). An update fails if its base has read a lost one.
+    pub async fn survey_absences(
         &self,
         context: &CoordinatorContext,
         job: &Job,
-    ) -> Result<(), Failure> {
+    ) -> Result<Option<String>, Failure> {
         let JobRecord { submission, user, claim, .. } = job.record();
-        let fills = job.plan().physical.stages().iter().any(|stage| {
+        let physical = &job.plan().physical;
+        let fills = physical.stages().iter().any(|stage| {
             stage.pipeline.leaves().iter().any(|input| input.absent_chunks == AbsentChunks::Fill)
         });
-        if !fills || submission.mode != WriteMode::Update || !claim.is_some_and(Claim::is_update) {
-            return Ok(());
-        }
+        let Some(claim) = claim.filter(|_| fills) else { return Ok(None) };
+        let has_base = submission.mode == WriteMode::Update && claim.is_update();
+        let mode = if has_base { WriteMode::Update } else { WriteMode::Resume };
+        let submission = &Submission { mode, ..submission.clone() };
+        let finished = postcard::to_stdvec(physical).expect("plans are plain data").into();
         let (host, store) = (context.scope.host(), &context.store);
         // The tables of references that the job's own id names must stay as they are.
         let id = JobId(host.random());
@@ -253,16 +272,16 @@ impl Planner {
                 let policy = Policy::load(&*store.objects, &store.location).await?;
                 asker.1 = policy.read_access(&asker.0, host.stores()).await?;
             }
-            self.plan(context, id, (&asker.0, asker.1, None), (submission, false), &[])
-                .await
-                .map(drop)
+            let asker = (&asker.0, asker.1, None);
+            self.call(context, id, asker, (submission, false), (&[], Some(finished))).await
         };
         let outcome = planning.await;
         reference_tables::discard(context, id).await;
         match outcome {
-            // An append may have come, which a request that pins its labels does not survive.
-            Err(Error::Refused(refusal)) if refusal.kind == FailureKind::InvalidRequest => Ok(()),
-            outcome => outcome.map_err(|error| Failure::from(&error)),
+            Ok(planned) => Ok(Some(planned.metadata.provenance)),
+            Err(error) if has_base => Err(Failure::from(&error)),
+            // A job that replaces nothing does not fail for its record, which then stays as it was planned.
+            Err(_) => Ok(None),
         }
     }
 
@@ -309,15 +328,35 @@ impl PlanRequest {
         &self,
         stores: &dyn StoreProvider,
         catalog: &dyn Catalog,
-        plan: &JobPlan,
+        plan: &PhysicalPlan,
         metadata: &mut ResultMetadata,
     ) -> Result<Option<ChunkLookups>, Error> {
         let Self { request, access, tables, lookups, .. } = self;
         // The coordinator says better why a result cannot be updated from itself.
         let updates = self.mode == WriteMode::Update && self.dest != self.source;
         let dest = updates.then(|| stores.destination(&self.dest)).transpose()?;
-        let planned = PlannedResult { catalog, request, plan: &plan.physical, access, tables };
+        let planned = PlannedResult { catalog, request, plan, access, tables };
         Ok(planned.record_provenance(stores, metadata, dest.as_ref(), lookups.clone()).await?)
+    }
+
+    /// The provenance of the `finished` plan, which holds after an append even if its request does not.
+    async fn survey(
+        &self,
+        stores: &dyn StoreProvider,
+        query: CatalogQuery,
+        finished: &[u8],
+    ) -> Result<Planning, Error> {
+        let query = CatalogQuery { pinning_plan: None, ..query };
+        let catalog = open_catalog(stores, &self.source, &query).await?;
+        let plan = postcard::from_bytes(finished).expect("this program has encoded it");
+        let mut metadata = ResultMetadata::default();
+        if let Some(lookups) =
+            self.record_provenance(stores, &*catalog, &plan, &mut metadata).await?
+        {
+            return Ok(Planning::LookedUp(lookups));
+        }
+        let planned = PlannedJob { plan: Bytes::new(), metadata, request_hash: 0, also_read: None };
+        Ok(Planning::Done(planned.into()))
     }
 
     /// Runs in the subprocess.
@@ -329,6 +368,9 @@ impl PlanRequest {
             settle_time: *settle_time,
             ..request.into()
         };
+        if let Some(finished) = &self.finished {
+            return Box::pin(self.survey(stores, query, finished)).await;
+        }
         let catalog = open_catalog(stores, source, &query).await?;
         let plan = match self.mode {
             WriteMode::Update if !self.is_rerun => {
@@ -347,7 +389,8 @@ impl PlanRequest {
         // The descriptors now also cover the coordinates that were copied into the result.
         let plan = JobPlan::bind(&*catalog, plan.into_physical(), stores)?;
         if let Some(lookups) =
-            Box::pin(self.record_provenance(stores, &*catalog, &plan, &mut metadata)).await?
+            Box::pin(self.record_provenance(stores, &*catalog, &plan.physical, &mut metadata))
+                .await?
         {
             return Ok(Planning::LookedUp(lookups));
         }

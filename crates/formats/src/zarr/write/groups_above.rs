@@ -94,7 +94,18 @@ impl Format {
         {
             return None;
         }
-        copies.extend(new);
+        // One rectilinear grid among the copies closes every group to readers that have not enabled those.
+        let is_rectilinear = |copy: &RawValue| {
+            let grid =
+                serde_json::from_str(copy.get()).ok().and_then(|own| members(&own, "chunk_grid"));
+            grid.is_some_and(|own| {
+                own.get("name").is_some_and(|name| name.get() == r#""rectilinear""#)
+            })
+        };
+        let has_one = |all: &Members| all.values().any(|copy| is_rectilinear(copy));
+        if !has_one(&new) || has_one(&old) || has_one(&copies) {
+            copies.extend(new);
+        }
         let mut root = parse(document)?;
         match self {
             Self::V2 => root.insert(COPIES_FIELD.into(), raw(&copies)),
@@ -177,9 +188,19 @@ impl Format {
 /// Brings the copies of the metadata of `dest` up to date in each group above it. Returns a warning for each
 /// group in which that has failed. A folder that this process cannot read is taken for no group.
 pub async fn consolidate_above(stores: &dyn StoreProvider, dest: &Location) -> Vec<String> {
-    let location = stores.resolve_links(dest).await.unwrap_or_else(|_| dest.clone());
-    let (mut above, mut path, mut warnings) = (location.clone(), String::new(), Vec::new());
-    let Some(own) = stores.destination(&location).ok().filter(|_| !location.is_repository()) else {
+    let mut warnings = consolidate_along(stores, dest).await;
+    // DEST may be a link to a group, or a link in one.
+    if let Some(resolved) = stores.resolve_links(dest).await.ok().filter(|own| own != dest) {
+        let more = consolidate_along(stores, &resolved).await;
+        warnings = if more.is_empty() { warnings } else { more };
+    }
+    warnings
+}
+
+/// Like [`consolidate_above`], for the folders in the path of `dest` as it is spelled.
+async fn consolidate_along(stores: &dyn StoreProvider, dest: &Location) -> Vec<String> {
+    let (mut above, mut path, mut warnings) = (dest.clone(), String::new(), Vec::new());
+    let Some(own) = stores.destination(dest).ok().filter(|_| !dest.is_repository()) else {
         return warnings;
     };
     while let Some((parent, name)) = above.split_name() {
