@@ -111,6 +111,7 @@ def record(home: Path):
         for coordinate in ROLLING:
             rechunk_rolled(machine, coordinate, 0)
         shutil.rmtree(machine / "rolling")
+        maxima_of(lambda ds: ds.isel(lat=slice(1))).to_zarr(machine / "one-row")
         for name, (selection, _) in ALIKE.items():
             maxima_of(selection).to_zarr(machine / name)
         gridshift("run", SOURCE, machine / "p_{year}.nc", "--sel=time=2000", *PERCENT)
@@ -307,6 +308,15 @@ def test_a_first_update_drops_no_label_that_the_source_has_lost(machine, coordin
     assert tree_hashes(dest) == before
 
     assert rechunk_rolled(machine, coordinate, 0, "--update")["state"] == "committed"
+
+
+@TRUSTED
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="no attribute shows that dimension"
+)
+def test_a_request_that_drops_a_dimension_is_no_rerun(machine):
+    with pytest.raises(gs.RequestRefused, match="another request"):
+        maxima_of(lambda ds: ds.isel(lat=0)).to_zarr(machine / "one-row")
 
 
 @TRUSTED

@@ -75,9 +75,9 @@ async fn open_result(
     let groups = groups.take(MAX_TRIED_GROUPS).map(|name| dest.join(name));
     for location in [dest.clone()].into_iter().chain(groups).collect::<Vec<_>>() {
         match open_catalog(stores, &location, &query).await {
-            Ok(result) => return Ok(Some(result)),
+            Ok(result) if !result.dataset().variables.is_empty() => return Ok(Some(result)),
             Err(error) if error.is_transient() => return Err(error),
-            Err(_) => {}
+            _ => {}
         }
     }
     Ok(None)
