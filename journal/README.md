@@ -1450,3 +1450,4 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [3567](3567-sharing-opened-the-stages-of-an-older-result.md) Sharing a result of 0.7.0 opened its earlier stages
 - [3568](3568-two-open-bugs-of-nodes.md) Links in closed folders, and a small node's program
 - [3569](3569-three-faults-of-the-operators-commands.md) Access changed in a copy, two downs at once, and stalled nodes of another version
+- [3570](3570-new-seeds-before-0-8-0.md) New seeds of the simulation before 0.8.0
