@@ -149,8 +149,9 @@ impl PlannedResult<'_> {
         let last_job = Provenance::parse(&base.provenance, dest)?;
         let lost_attribute = keep_attributes(&base, dest, metadata)?;
         let mut gaps = None;
-        let loss =
-            self.first_loss((stores, dest), last_job, &sources, (&mut survey, &mut gaps)).await?;
+        let loss = self
+            .first_loss((stores, dest, metadata), last_job, &sources, (&mut survey, &mut gaps))
+            .await?;
         metadata.checked_base = Some(base.checked(gaps));
         if let Some(lookups) = survey.unfinished() {
             return Ok(Some(lookups));
@@ -167,7 +168,7 @@ impl PlannedResult<'_> {
     /// which only the update's counts can judge.
     async fn first_loss(
         &self,
-        (stores, dest): (&dyn StoreProvider, &Destination),
+        (stores, dest, metadata): (&dyn StoreProvider, &Destination, &ResultMetadata),
         mut provenance: Provenance,
         sources: &Sources<'_>,
         (survey, unknown): (&mut ChunkSurvey<'_>, &mut Option<UnknownGaps>),
@@ -210,6 +211,7 @@ impl PlannedResult<'_> {
         if loss.is_some() || is_exact && provenance.coverage.is_some() {
             return Ok(loss);
         }
-        Box::pin(result_labels::first_loss(stores, dest.location(), (self, sources))).await
+        Box::pin(result_labels::first_loss(stores, (dest.location(), metadata), (self, sources)))
+            .await
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use gridshift_grid::Labels;
-use gridshift_storage::{Location, StoreProvider};
+use gridshift_storage::{Location, ResultMetadata, StoreProvider};
 
 use super::{
     PlannedResult,
@@ -12,7 +12,10 @@ use super::{
     sources::{MAX_AUXILIARY_LABELS, Sources, read_labels},
 };
 use crate::{
-    Catalog, CatalogQuery, Coordinate, Result, cf::labels, open_catalog, zarr::write::views,
+    Catalog, CatalogQuery, Coordinate, Result,
+    cf::labels,
+    open_catalog,
+    zarr::write::{user_attributes::group_paths, views},
 };
 
 /// How many of an update's groups are looked for in the result.
@@ -21,10 +24,12 @@ const MAX_TRIED_GROUPS: usize = 8;
 /// Describes a label that the result at `dest` would lose, unless every source with that coordinate has it.
 pub(super) async fn first_loss(
     stores: &dyn StoreProvider,
-    dest: &Location,
+    (dest, metadata): (&Location, &ResultMetadata),
     (planned, sources): (&PlannedResult<'_>, &Sources<'_>),
 ) -> Result<Option<String>> {
-    let Some(result) = open_result(stores, dest, planned).await? else { return Ok(None) };
+    let Some(result) = open_result(stores, (dest, metadata), planned).await? else {
+        return Ok(None);
+    };
     let all = identifying_labels(&*result, sources).await?;
     for (name, old) in all.iter().filter(|(name, old)| old.count() > 0 && *name != "quantile") {
         let set = LabelSet::new(name, old, &Runs::of(0..old.count()));
@@ -67,11 +72,11 @@ pub(super) async fn first_loss(
 /// and their other labels are alike. `None` if no reader can open it either.
 async fn open_result(
     stores: &dyn StoreProvider,
-    dest: &Location,
+    (dest, metadata): (&Location, &ResultMetadata),
     planned: &PlannedResult<'_>,
 ) -> Result<Option<Box<dyn Catalog>>> {
     let query = CatalogQuery { access: planned.access.clone(), ..CatalogQuery::default() };
-    let groups = planned.plan.groups().keys().filter(|name| !name.is_empty());
+    let groups = group_paths(&metadata.objects).filter(|path| !path.is_empty());
     let groups = groups.take(MAX_TRIED_GROUPS).map(|name| dest.join(name));
     for location in [dest.clone()].into_iter().chain(groups).collect::<Vec<_>>() {
         match open_catalog(stores, &location, &query).await {

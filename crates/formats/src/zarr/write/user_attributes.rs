@@ -61,6 +61,11 @@ fn nodes(objects: &[(String, Bytes)]) -> impl Iterator<Item = Node<'_>> {
     })
 }
 
+/// The paths of the groups whose documents are among `objects`. The root's is empty.
+pub(crate) fn group_paths(objects: &[(String, Bytes)]) -> impl Iterator<Item = &str> {
+    nodes(objects).filter(|node| node.is_group).map(|node| node.path)
+}
+
 /// The hash of each attribute in the documents among `objects`.
 pub(crate) fn attribute_hashes(objects: &[(String, Bytes)]) -> BTreeSet<u32> {
     let mut hashes = BTreeSet::new();
