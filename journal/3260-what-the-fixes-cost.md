@@ -10,3 +10,5 @@
 | Append | 1.40, 1.35, 1.07 | 0.86, 0.91, 0.95 | 1.46, 1.66, 1.22 | 1.90, 1.49, 1.42 |
 
 The machine's host was busy in the first two runs of 0.7.0 and the first with the fixes, so only the last pair compares well. There, an update and an append on S3 take 0.2 s longer, and the main job in a folder 0.1 s. A distant bucket, where each further request costs a round trip, was not measured. Nor were the fixes after that commit.
+
+The comparison was repeated for the release, on 912c0c2e, and [the manual](../docs/speed.md#what-the-checks-of-080-cost) has those runs. The host was busier: the virtual cores waited for it 150 to 300 s in each run of about 50 s. The processor time of a whole run was 464, 369 and 373 s with 0.7.0, and 389, 369 and 376 s with the fixes. The few fixes after that commit were not timed.
