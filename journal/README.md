@@ -1451,3 +1451,10 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [3568](3568-two-open-bugs-of-nodes.md) Links in closed folders, and a small node's program
 - [3569](3569-three-faults-of-the-operators-commands.md) Access changed in a copy, two downs at once, and stalled nodes of another version
 - [3570](3570-new-seeds-before-0-8-0.md) New seeds of the simulation before 0.8.0
+- [3600](3600-a-saved-plan-kept-wrong-positions.md) A plan that 0.7.0 had saved kept its wrong positions
+- [3601](3601-another-request-replaced-a-result-of-0-7-0.md) A plain run of another request replaced a result of 0.7.0
+- [3602](3602-the-advice-to-restart-an-append.md) The advice after an upgrade turned an append into an overwrite
+- [3603](3603-tokens-and-grants-under-another-version.md) `token revoke` and `allow` harmed a cluster that still ran 0.7.0
+- [3604](3604-an-open-job-wrote-into-a-restored-result.md) After a restore, an open job committed into another job's update
+- [3605](3605-a-rerun-dropped-labels-of-a-result-of-0-7-0.md) A rerun of a result of 0.7.0 dropped years and stations
+- [3700](3700-changed-tests-of-the-release-read-again.md) The last changes to tests before 0.8.0, read again

@@ -42,7 +42,7 @@ CACHING = ("--cache=1GiB", "--local-cache=64MiB", "--settle-time=0s")
 
 ALIKE = {
     "described": (lambda ds: ds.assign_attrs(doi="10.1/x"), lambda ds: ds),
-    "squeezed": (lambda ds: ds.isel(lat=0), lambda ds: ds.isel(lat=slice(1))),
+    "squeezed": (lambda ds: ds.isel(lat=0), lambda ds: ds.isel(lat=slice(0, 1))),
 }
 """Pairs of requests with one `history`."""
 
@@ -111,7 +111,7 @@ def record(home: Path):
         for coordinate in ROLLING:
             rechunk_rolled(machine, coordinate, 0)
         shutil.rmtree(machine / "rolling")
-        maxima_of(lambda ds: ds.isel(lat=0, drop=True)).to_zarr(machine / "one-row")
+        maxima_of(lambda ds: ds.isel(lat=slice(0, 1))).to_zarr(machine / "one-row")
         for name, (selection, _) in ALIKE.items():
             maxima_of(selection).to_zarr(machine / name)
         gridshift("run", SOURCE, machine / "p_{year}.nc", "--sel=time=2000", *PERCENT)
@@ -314,9 +314,9 @@ def test_a_first_update_drops_no_label_that_the_source_has_lost(machine, coordin
 @pytest.mark.xfail(
     strict=True, raises=pytest.fail.Exception, reason="no attribute shows that dimension"
 )
-def test_a_request_that_keeps_a_further_dimension_is_no_rerun(machine):
+def test_a_request_that_drops_a_dimension_is_no_rerun(machine):
     with pytest.raises(gs.RequestRefused, match="another request"):
-        maxima_of(lambda ds: ds.isel(lat=slice(1))).to_zarr(machine / "one-row")
+        maxima_of(lambda ds: ds.isel(lat=0)).to_zarr(machine / "one-row")
 
 
 @TRUSTED
