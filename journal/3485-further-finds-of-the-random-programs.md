@@ -42,3 +42,5 @@ The programs now open only sources with steps of 700 hours with `time_overlaps="
 
 404 seeds from 710000 gave 10,082 programs on 1b9c2819: 9,798 were the same, 276 had a listed refusal or overflow, and 8 showed something. Two of those were mended afterwards (710016, 710270), three are listed differences, and three are not.
 **No run of 10,000 has been free of finds.** Before it, about 17,000 programs from seeds 700000, 701000 and 702000 ran on earlier code.
+
+A further 4,995 programs, from 200 seeds of 720000:720404 on 1589cd9c, showed seven differences, which were not examined: int64 for float64 (720081, 720091, 720100), a refusal (720058), empty text for NaN labels in NetCDF (720164), an order of dimensions (720148), and NaN for 0 in an empty last period with `closed="right"` (720232).

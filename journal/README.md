@@ -1457,4 +1457,5 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [3603](3603-tokens-and-grants-under-another-version.md) `token revoke` and `allow` harmed a cluster that still ran 0.7.0
 - [3604](3604-an-open-job-wrote-into-a-restored-result.md) After a restore, an open job committed into another job's update
 - [3605](3605-a-rerun-dropped-labels-of-a-result-of-0-7-0.md) A rerun of a result of 0.7.0 dropped years and stations
+- [3606](3606-damaged-statistics-can-cost-a-further-read.md) Damaged statistics can still cost a further read
 - [3700](3700-changed-tests-of-the-release-read-again.md) The last changes to tests before 0.8.0, read again
