@@ -220,6 +220,7 @@ class Computation(Request):
         mode: Mode | EditMode | None = None,
         append_dim: str | None = None,
         region: Region = None,
+        same_units: bool = False,
         cluster: Cluster = None,
         progress: bool | None = None,
         trace: str | os.PathLike[str] | None = None,
@@ -237,6 +238,9 @@ class Computation(Request):
             an Icechunk repository, in which each call makes one snapshot.
         append_dim, region
             As in xarray: add steps to a store, or rewrite a part of it.
+        same_units
+            True says that new values are in the units of those in the store, where either has no
+            `units`. Otherwise both must state the same.
         mode
             "a" adds variables to a store, as in xarray.
             "w" replaces an earlier result of Gridshift, once the new one is complete.
@@ -253,7 +257,7 @@ class Computation(Request):
         ------
         RequestRefused, JobFailed, JobCancelled
         """
-        if edit := Edit.of(mode, append_dim, region):
+        if edit := Edit.of(mode, append_dim, region, same_units):
             return edit_store(self, store, edit, options, cluster, progress=progress, trace=trace)
         job = self._start(store, cluster, options, trace, **_switches(mode or "w-"))
         return job.result(progress)

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Hashable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, Literal, get_args
 
 import numpy as np
@@ -26,12 +26,17 @@ class Edit:
     mode: str
     append_dim: str | None
     region: Region
+    same_units: bool = field(default=False, repr=False)
+    """The user's word that values without `units` fit. It is no part of the edit's identity."""
 
     @classmethod
-    def of(cls, mode: str | None, append_dim: str | None, region: Region) -> Edit | None:
+    def of(
+        cls, mode: str | None, append_dim: str | None, region: Region, same_units: bool
+    ) -> Edit | None:
         """None if these arguments write a whole result."""
         if append_dim is None and region is None:
-            return cls(mode, None, None) if mode and mode in get_args(EditMode) else None
+            is_edit = mode in get_args(EditMode)
+            return cls(mode, None, None, same_units) if mode and is_edit else None
         if append_dim is not None and region is not None:
             raise RequestRefused("give either append_dim or region")
         if not (region is None or isinstance(region, Mapping) or region == "auto"):
@@ -39,7 +44,7 @@ class Edit:
         word, modes = ("append_dim", ("a", "a-")) if region is None else ("region", ("r+", "a"))
         if mode is not None and mode not in modes:
             raise RequestRefused(f"{word} does not go with mode={mode!r}\n  Leave the mode out.")
-        return cls(mode or modes[0], append_dim, region)
+        return cls(mode or modes[0], append_dim, region, same_units)
 
     def dims_in(self, store: xr.Dataset) -> set[Hashable]:
         """The dimensions of `store` along which the edit appends, or chooses a region."""
