@@ -37,6 +37,7 @@ JOBS = {
     "p90-in-sevenths": (("--var=t2m", *SEVENTHS, MAIN_JOB[-1], "--sink"), None),
 }
 CHECKED_CELLS = 250
+CORE_USES = ("node_user", "node_kernel", "idle", "disk_wait", "stolen")
 COSTS = ("wall_s", "bytes_planned", "bytes_read", "bytes_sent", "bytes_spilled", "time_s")
 COSTS += ("feedback_bytes", "sub_shuffles")
 
@@ -110,8 +111,11 @@ class Runner:
     def wait_for_nodes(self, binary: Path, cluster: str, count: int):
         wait_until(lambda: len(self.status(binary, cluster).get("nodes", ())) >= count, "the nodes")
 
-    def run(self, binary: Path, cluster: str, job: str, cores: int) -> dict:
+    def run(self, binary: Path, cluster: str, job: str, cores: int, trace: Path) -> dict:
+        job, is_traced, _ = job.partition("+trace")
         (request, quantile), years = JOBS[job], self.years
+        if is_traced:
+            request += (f"--trace={trace}",)
         if job.startswith("stored-"):
             archive, source = self.stored
             grid, hours_in = archive.grid, archive.hours
@@ -156,26 +160,35 @@ class Runner:
 
 
 def load(run: dict, samples: dict[int, list], cores: dict[int, int]) -> dict:
-    """How busy the hosts were in each second of `run`, and on average while it was reading."""
+    """What the hosts' cores did in each second of `run`, and on each host while it was reading."""
 
-    def rates(edges_s: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-        """For each host and interval: the busy share of its cores, and the MB/s received."""
-        busy, received = [], []
-        for index, rows in samples.items():
-            times, idle_s, received_bytes = np.transpose(rows)
-            at = run["began"] + edges_s
-            busy.append(1 - np.diff(np.interp(at, times, idle_s)) / np.diff(at) / cores[index])
-            received.append(np.diff(np.interp(at, times, received_bytes)) / np.diff(at) / 1e6)
-        return np.array(busy), np.array(received)
+    def rates(counter: str, edges_s: np.ndarray) -> np.ndarray:
+        """For each host and interval, how much `counter` grew in a second."""
+        at = run["began"] + edges_s
+        columns = ([[row[key] for row in rows] for key in ("time", counter)] for rows in hosts)
+        return np.array([np.diff(np.interp(at, *column)) / np.diff(at) for column in columns])
 
+    def shares(edges_s: np.ndarray) -> dict[str, np.ndarray]:
+        """Shares of the cores' time. `other` is the network's interrupts and tunnels."""
+        sizes = np.array([[cores[index]] for index in samples])
+        found = {use: rates(use, edges_s) / sizes for use in CORE_USES}
+        found["other"] = 1 - sum(found.values())
+        return found | {"busy": 1 - found["idle"] - found["disk_wait"]}
+
+    hosts = samples.values()
     times_s, read_gb, _ = np.transpose(run["progress"])
-    reading_s = times_s[np.argmax(read_gb >= 0.99 * read_gb[-1])] or run["wall_s"]
-    (busy, received), whole = rates(np.arange(run["wall_s"] + 1)), rates(np.array([0, reading_s]))
+    reading = np.array([0, times_s[np.argmax(read_gb >= 0.99 * read_gb[-1])] or run["wall_s"]])
+    seconds = np.arange(run["wall_s"] + 1)
+    by_host, by_second = shares(reading), shares(seconds)
     return {
-        "busy": round(whole[0].mean(), 2),
-        "received_mb_s": round(whole[1].mean()),
-        "busy_each_s": busy.mean(axis=0).round(2).tolist(),
-        "received_mb_each_s": received.mean(axis=0).round().tolist(),
+        "busy": round(by_host["busy"].mean(), 2),
+        "received_mb_s": round(rates("received", reading).mean() / 1e6),
+        "received_mb_each_s": (rates("received", seconds).mean(axis=0) / 1e6).round().tolist(),
+        "hosts": list(samples),
+    } | {
+        f"{use}_{name}": values.round(2).tolist()
+        for use in by_host
+        for name, values in (("each_s", by_second[use].mean(0)), ("each_host", by_host[use][:, 0]))
     }
 
 

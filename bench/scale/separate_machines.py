@@ -9,6 +9,8 @@ Each row of the table, BINARY[@MACHINES]=JOB,..., runs on new nodes. The first h
 serves CLUSTER and the results by S3, submits the jobs, and writes the JSON. The other hosts only
 learn from it when a row has ended, and answer with samples of their cores and links.
 
+A job with `+trace` behind its name also records when each machine finished each phase (phases.py).
+
 With `--stores N` the last N hosts run no nodes. Each serves a copy of one zstd archive to its share
 of the others, for the jobs `stored-p90` and `stored-mean`. Their yardstick is a row that runs the
 program of `make probes` in place of nodes: `target/release/read-only=just-read`.
@@ -75,15 +77,21 @@ def archive_env(options, rank: int) -> dict[str, str]:
     return {"GRIDSHIFT_STORES": json.dumps({ARCHIVE_BUCKET: entry})}
 
 
-def sample() -> list[float]:
-    """The time, the seconds that this host's cores were idle, and the bytes that it received."""
+def sample(node_pid: int) -> dict[str, float]:
+    """The time, and counters of this host and its node, in seconds and bytes."""
     cores = {f"cpu{core}" for core in os.sched_getaffinity(0)}
     lines = [line.split() for line in Path("/proc/stat").read_text().splitlines()]
-    idle_ticks = sum(int(line[4]) + int(line[5]) for line in lines if line[0] in cores)
+    of_node = Path(f"/proc/{node_pid}/stat").read_text().rpartition(")")[2].split()
+    ticks = {
+        name: sum(int(line[column]) for line in lines if line[0] in cores)
+        for name, column in {"idle": 4, "disk_wait": 5, "stolen": 8}.items()
+    }
+    ticks |= {"node_user": int(of_node[11]), "node_kernel": int(of_node[12])}
     links = [line.split(":") for line in Path("/proc/net/dev").read_text().splitlines()[2:]]
     # A tunnel's traffic shows on two interfaces, so they are not added up.
     received = max(int(counts.split()[0]) for name, counts in links if name.strip() != "lo")
-    return [round(time.time(), 2), idle_ticks / os.sysconf("SC_CLK_TCK"), received]
+    seconds = {name: count / os.sysconf("SC_CLK_TCK") for name, count in ticks.items()}
+    return {"time": round(time.time(), 2), "received": received} | seconds
 
 
 def connect(host: str) -> socket.socket:
@@ -105,7 +113,7 @@ def node(options, number: int, row: Row, work: Path):
     env = os.environ | client_env(f"http://{options.hosts[0]}:{S3_PORT}")
     env |= archive_env(options, row.members(options).index(options.index))
     with subprocess.Popen(command, env=env, stdin=subprocess.PIPE) as process:
-        yield
+        yield process.pid
         process.kill()
 
 
@@ -148,12 +156,13 @@ def run_nodes(options, work: Path):
             if row.jobs == JUST_READ:
                 print(read_share(options, row), file=first_host, flush=True)
                 continue
-            ended, samples = threading.Thread(target=first_host.readline), [sample()]
+            ended = threading.Thread(target=first_host.readline)
             ended.start()
-            with node(options, number, row, work):
+            with node(options, number, row, work) as pid:
+                samples = [sample(pid)]
                 while ended.is_alive():
                     ended.join(SAMPLE_INTERVAL_S)
-                    samples.append(sample())
+                    samples.append(sample(pid))
             print(json.dumps(samples), file=first_host, flush=True)
 
 
@@ -193,7 +202,7 @@ class Hosts:
 
 def run_jobs(options, work: Path):
     """The first host's part."""
-    from bench.scale import checked_jobs  # Hosts that run nodes need no NumPy or xarray.
+    from bench.scale import checked_jobs, phases  # Hosts that run nodes need no NumPy or xarray.
 
     runs = []
     with S3Server(work, socket.gethostbyname(options.hosts[0]), S3_PORT) as s3:
@@ -216,13 +225,19 @@ def run_jobs(options, work: Path):
             hosts.signal(members)
             runner.wait_for_nodes(row.binary, cluster_url(number), len(members))
             for job in row.jobs:
-                runs.append(facts | runner.run(row.binary, cluster_url(number), job, cores))
+                trace = work / f"trace-{len(runs)}.json"
+                runs.append(facts | runner.run(row.binary, cluster_url(number), job, cores, trace))
                 print(checked_jobs.summary(runs[-1]), flush=True)
                 options.json.write_text(json.dumps(runs))
-            samples = hosts.ask(members, timeout_s=10)
+            samples = hosts.ask(members, timeout_s=30)
             for run in runs[-len(row.jobs) :]:
                 run |= checked_jobs.load(run, samples, hosts.cores)
                 print(checked_jobs.summary(run), flush=True)
+            options.json.write_text(json.dumps(runs))
+    # A full-size trace takes minutes to read, so the other hosts are not kept waiting for this.
+    for number, run in enumerate(runs):
+        if (trace := work / f"trace-{number}.json").exists():
+            run["phases"] = phases.summarize(trace)
             options.json.write_text(json.dumps(runs))
 
 
