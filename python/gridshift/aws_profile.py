@@ -19,9 +19,14 @@ _KEYS = ("access_key_id", "secret_access_key", "session_token")
 _CREDENTIALS = ("access_key_id", "web_identity_token_file", "skip_signature")
 
 
+def is_off(switch: object) -> bool:
+    """Whether `switch` is false in one of object_store's spellings, or is empty."""
+    return str(switch).lower() in ("false", "0", "off", "no", "n", "")
+
+
 def options_of(name: str | None, given: Mapping[str, object]) -> dict[str, str]:
     """What the profile `name` has and the `given` options lack. No keys, if those have any."""
-    names = [key.lower() for key, value in given.items() if value != "false"]
+    names = [key.lower() for key, value in given.items() if not is_off(value)]
     stated = " ".join(name for name in names if "metadata" not in name)
     keys = () if any(part in stated for part in _CREDENTIALS) else _KEYS
     own = name or "default"

@@ -57,17 +57,18 @@ def open(
 def open_stored(location: Any, partial: bool = False, **options: Any) -> Any:
     """Like `open`, for a location that is registered, or for one snapshot of a repository."""
     options.setdefault("chunks", default_chunks())
+    group = options.pop("group", None)
 
-    def dataset(**group: Any) -> xr.Dataset:
+    def dataset(name: str | None) -> xr.Dataset:
         return xr.open_dataset(
-            location, engine=GridshiftBackend, partial=partial, **group, **options
+            location, engine=GridshiftBackend, partial=partial, group=name, **options
         )
 
-    root = dataset()
-    if root.data_vars or "group" in options:
-        return root
+    opened = dataset(group)
+    if opened.data_vars or group is not None:
+        return opened
     return xr.DataTree.from_dict(
-        {name or "/": dataset(group=name) for name in StoredResult.groups(location)}
+        {name or "/": dataset(name) for name in StoredResult.groups(location)}
     )
 
 

@@ -130,7 +130,7 @@ def register(location: Location, storage_options: StorageOptions = None) -> str:
 
 def _parse(location: Location, given: StorageOptions = None) -> tuple[str, str, dict[str, str]]:
     """`location` without any secret, its bucket or web address if it has one, and its options."""
-    url, options = absolute(location), dict(given or {})
+    url, options = absolute(location), _without_none(given)
     if url.lower().startswith(("http://", "https://")):
         url, in_url = _without_secrets(url)
         owner, options = url, in_url | options
@@ -141,13 +141,19 @@ def _parse(location: Location, given: StorageOptions = None) -> tuple[str, str, 
             f"storage_options are for a bucket or a web server, and {url} is neither"
         )
     else:
-        options |= options.pop("client_kwargs", {})
+        options |= _without_none(options.pop("client_kwargs", None))
         if options.get("token") == "anon":  # As gcsfs spells it.
-            options["anon"] = options.pop("token")
-        if options.pop("anon", False) and f"://{_ANONYMOUS}" not in url:
+            options["anon"] = bool(options.pop("token"))
+        if not aws_profile.is_off(options.pop("anon", False)) and f"://{_ANONYMOUS}" not in url:
             url = url.replace("://", f"://{_ANONYMOUS}", 1)
         owner = bucket_of(url)
-    return url, owner, {_FSSPEC_NAMES.get(key, key): _text(it) for key, it in options.items()}
+    texts = {_FSSPEC_NAMES.get(key, key): _text(key, value) for key, value in options.items()}
+    return url, owner, texts
+
+
+def _without_none(options: StorageOptions) -> dict[str, Any]:
+    """As in fsspec, an option that is None counts as not given."""
+    return {key: value for key, value in (options or {}).items() if value is not None}
 
 
 def _place(options: Mapping[str, str]) -> dict[str, Any]:
@@ -273,7 +279,9 @@ def _without_secrets(url: str) -> tuple[str, dict[str, str]]:
     return parts._replace(netloc=host, query="").geturl(), options
 
 
-def _text(value: object) -> str:
+def _text(key: str, value: object) -> str:
+    if isinstance(value, Mapping | list | tuple | bytes):
+        raise RequestRefused(f"the storage option {key} must be text, a number or a boolean")
     return str(value).lower() if isinstance(value, bool) else str(value)
 
 

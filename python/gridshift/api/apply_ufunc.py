@@ -55,6 +55,8 @@ def apply_ufunc(
         raise RequestRefused(f"input_core_dims needs a list for each of the {len(args)} arguments")
     if join != "exact" or keep_attrs not in (None, True, False, "override", "drop"):
         raise RequestRefused('join must be "exact", and keep_attrs True or False')
+    if unknown := {*(dask_gufunc_kwargs or ())} - {"output_sizes", "allow_rechunk", "meta"}:
+        raise RequestRefused(f"apply_ufunc has no {min(unknown)!r} in dask_gufunc_kwargs")
     udf = function(func)
     if output_dtypes is None and udf.dtype is not None:
         output_dtypes = [udf.dtype] * len(output_core_dims)

@@ -31,6 +31,7 @@ from gridshift.api.user_functions import plain_attributes
 from gridshift.api.variable import Variable, in_one_source
 from gridshift.errors import RequestRefused
 
+OPTIONS = ("data_vars", "coords", "compat", "join", "combine_attrs")
 _LENGTH = "length of the part"
 _SELECTED = "..."
 """To the engine, all dimensions of which one element has been selected."""
@@ -52,8 +53,7 @@ def concat(objs: Iterable[Any], dim: Any, *, fill_value: Any = None, **options: 
         xarray's `data_vars`, `coords`, `compat`, `join` and `combine_attrs`.
     """
     parts = list(objs)
-    if unknown := options.keys() - {"data_vars", "coords", "compat", "join", "combine_attrs"}:
-        raise RequestRefused(f"concat has no option {min(unknown)!r}")
+    check_are_options("concat", options)
     if not all(isinstance(part, Lazy | xr.DataArray | xr.Dataset) for part in parts):
         raise RequestRefused("concat takes a list of DataArrays or of Datasets")
     if not any(isinstance(part, Lazy) for part in parts):
@@ -120,6 +120,12 @@ def concat(objs: Iterable[Any], dim: Any, *, fill_value: Any = None, **options: 
     for key, completed in cell_bounds.known_to_others(bounded[0], bounded[1:], across).items():
         sent[key], bounds[key] = across[key], completed
     return result._with_coordinates(sent, bounds)
+
+
+def check_are_options(function: str, names: Iterable[str]) -> None:
+    """Refuses keywords of `function` that `concat` does not have."""
+    if unknown := {*names} - {*OPTIONS, "fill_value"}:
+        raise RequestRefused(f"{function} has no option {min(unknown)!r}")
 
 
 def are_one_variable(variables: Sequence[Variable], merges_calls: bool = False) -> bool:

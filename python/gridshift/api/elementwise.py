@@ -83,6 +83,8 @@ class Elementwise(ABC):
 
     def clip(self, min: Any = None, max: Any = None, *, out: None = None) -> Self:
         """The elements, raised to `min` and lowered to `max`. NaN stays."""
+        if out is not None:
+            raise RequestRefused("a lazy array cannot be written to `out`\n  Leave it out.")
         raised = self if min is None else self._apply("maximum", [self, min])
         return raised if max is None else raised._apply("minimum", [raised, max])
 

@@ -16,14 +16,16 @@ import numpy as np
 import xarray as xr
 
 from gridshift.api.alignment import check_have_same_units, templates_of, with_common_labels
-from gridshift.api.concat import are_one_variable, concat
+from gridshift.api.concat import OPTIONS, are_one_variable, check_are_options, concat
 from gridshift.api.dataset import DataArray, Dataset, Lazy, as_lazy
 from gridshift.api.file_sets import is_unlabelled_time, name_as_one_set
 from gridshift.api.source import source
 from gridshift.api.time_axis import refusal_for_times
+from gridshift.api.user_functions import plain_attributes
+from gridshift.api.variable import Variable
 from gridshift.errors import RequestRefused
 
-_OF_CONCAT = ("data_vars", "coords", "compat", "join", "combine_attrs")
+_OF_MERGE = {"compat", "join", "fill_value"}
 _AS_A_SOURCE = {"data_vars": "minimal", "coords": "minimal", "compat": "override", "join": "exact"}
 """The options with which xarray joins files as `source` does."""
 _CONCURRENT_OPENS = 8
@@ -117,7 +119,7 @@ def open_mfdataset(
     """
     if combine not in ("by_coords", "nested") or (combine != "nested" and concat_dim is not None):
         raise RequestRefused('combine is "by_coords", or "nested", which takes a concat_dim')
-    of_concat = {name: options.pop(name) for name in _OF_CONCAT if name in options}
+    of_concat = {name: options.pop(name) for name in OPTIONS if name in options}
     if combine == "by_coords" and not preprocess and of_concat.items() <= _AS_A_SOURCE.items():
         joined = source(paths, **options)
         joined = _with_the_earliest_copies(joined) if "compat" in of_concat else joined
@@ -201,14 +203,13 @@ def _check_times(paths: list[Any], options: Mapping[str, Any]) -> None:
 
 def combine_nested(datasets: Any, concat_dim: Any, **options: Any) -> Any:
     """Concatenates a list of lists, with a `dim` of `concat` for each level. None merges."""
+    check_are_options("combine_nested", options)
     dim, *inner_dims = _dims_of(concat_dim)
     parts = _as_list(datasets)
 
     def joined(parts: list[Any], depth: int) -> Any:
         if not depth:
-            return (
-                merge(parts, **_of_merge(options)) if dim is None else concat(parts, dim, **options)
-            )
+            return _merged(parts, options) if dim is None else concat(parts, dim, **options)
         if len({len(_as_list(inner)) for inner in parts}) > 1:
             raise RequestRefused("the lists of one level must be equally long")
         return [joined([*column], depth - 1) for column in zip(*parts, strict=True)]
@@ -221,11 +222,12 @@ def combine_nested(datasets: Any, concat_dim: Any, **options: Any) -> Any:
 def combine_by_coords(data_objects: Iterable[Any], **options: Any) -> Dataset:
     """Concatenates the lazy Datasets that have the same variables, in the order that xarray finds
     from their labels, and merges the results. The `options` are those of `concat`."""
+    check_are_options("combine_by_coords", options)
     alike: dict[frozenset[str], list[Dataset]] = {}
     for dataset in map(as_dataset, data_objects):
         alike.setdefault(frozenset(dataset), []).append(dataset)
     combined = [_in_order_of_labels(parts, options) for parts in alike.values()]
-    return combined[0] if len(combined) == 1 else merge(combined, **_of_merge(options))
+    return combined[0] if len(combined) == 1 else _merged(combined, options)
 
 
 def _in_order_of_labels(parts: Sequence[Dataset], options: Mapping[str, Any]) -> Dataset:
@@ -258,5 +260,12 @@ def _as_list(items: Any) -> list[Any]:
     return listed
 
 
-def _of_merge(options: Mapping[str, Any]) -> dict[str, Any]:
-    return {key: options[key] for key in options.keys() & {"compat", "join", "fill_value"}}
+def _merged(parts: Sequence[Any], options: Mapping[str, Any]) -> Dataset:
+    """`merge` with the `options` of `concat`, of which `data_vars` and `coords` do not apply."""
+    merged = merge(parts, **{key: options[key] for key in options.keys() & _OF_MERGE})
+    if (way := options.get("combine_attrs", "override")) != "override":
+        each = [xr.Dataset(attrs=as_dataset(part, may_be_eager=True).attrs) for part in parts]
+        attributes = merged._expected("merge", lambda _: xr.merge(each, combine_attrs=way)).attrs
+        merged = merged._each(Variable.without_attributes) if way == "drop" else merged
+        merged._attributes, merged._described = plain_attributes(attributes), None
+    return merged

@@ -94,6 +94,8 @@ def _aggregate(calls: Iterable[str], keywords: Keywords, method: str = "linear")
     """`method` and `ddof` go to each of the `calls` that takes them and has none of its own."""
     if unknown := keywords.keys() - Keywords.__annotations__.keys():
         raise TypeError(f"a reduction takes no keyword {min(unknown)!r}")
+    if not method:
+        raise RequestRefused(f"method must name a method of numpy.quantile, and is {method!r}")
     functions: list[dict[str, Any]] = [
         {"name": name, "parameters": given} for name, given in map(parse_call, calls)
     ]

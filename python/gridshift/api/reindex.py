@@ -98,6 +98,8 @@ class Reindexing(Relabelling):
                 f"pad takes the modes {', '.join(_PAD_MODES)}, and one constant\n"
                 "  For several constants, pad each side in turn."
             )
+        if mode != "constant" and constant_values is not None:
+            raise RequestRefused(f"constant_values does not go with mode={mode!r}")
         for dim, index in self.indexes.items() if mode == "constant" else ():
             if hasattr(index, "year") and np.any(widths.get(dim, 0)):
                 raise RequestRefused(

@@ -43,6 +43,8 @@ class Relabelling(Selections):
         A scalar coordinate of such a name labels its dimension.
         """
         expected = self._expected("expand_dims", lambda x: x.expand_dims(dim, axis, **by_name))
+        if not by_name.get("create_index_for_new_dim", True):
+            raise RequestRefused("labels of a dimension are always its index\n  Use drop_vars.")
         expanded = self
         for name in (name for name in expected.dims if name not in self.dims):
             size = expected.sizes[name]

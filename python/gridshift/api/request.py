@@ -32,6 +32,21 @@ from gridshift.stores import StorageOptions
 
 _OF_WRITE = ("layout", "codec", "compact", "encoding", "zarr_format", "consolidated")
 """The options that are fields of a plan's `write`."""
+_OF_DASK_CHUNKS = {"safe_chunks", "align_chunks"}
+"""xarray's options for Dask chunks that overlap stored ones. A job writes each chunk once."""
+_XARRAYS_DEFAULTS = {
+    "compute": True,
+    "invalid_netcdf": False,
+    **dict.fromkeys(["group", "synchronizer", "chunk_store", "chunkmanager_store_kwargs"]),
+    **dict.fromkeys(["zarr_version", "write_empty_chunks"]),
+    **dict.fromkeys(["format", "engine", "unlimited_dims", "auto_complex"]),
+}
+"""The keywords of xarray's `to_zarr` and `to_netcdf` that are taken only with their default."""
+_ADVICE = {
+    "compute": "Use submit to start a job without waiting, or xarray to write only metadata.",
+    "group": "Add the group to the store's path, or use DataTree.from_dict.",
+    "write_empty_chunks": "Leave it out. Every chunk is written, so that a lost one is noticed.",
+}
 
 Merge = Callable[[Mapping[str, xr.Dataset]], xr.Dataset]
 """Makes one Dataset of some, which each hold one variable and are given by its path."""
@@ -294,7 +309,13 @@ class Request(Schema):
 
 
 def node_flags_of(options: Options) -> list[str]:
-    return engine.flags({name: value for name, value in options.items() if name not in _OF_WRITE})
+    """The `options` that are flags of the engine. Refuses any keyword that would be ignored."""
+    for name in sorted(options.keys() - Options.__annotations__.keys() - _OF_DASK_CHUNKS):
+        if name not in _XARRAYS_DEFAULTS or options.get(name) is not _XARRAYS_DEFAULTS[name]:
+            advice = _ADVICE.get(name, f"Choose from {', '.join(Options.__annotations__)}.")
+            raise RequestRefused(f"there is no option `{name}`\n  {advice}")
+    names = Options.__annotations__.keys() - {*_OF_WRITE, "storage_options"}
+    return engine.flags({name: value for name, value in options.items() if name in names})
 
 
 def companions_of(stored: Groups, parts: Mapping[str, xr.Dataset]) -> dict[str, xr.DataArray]:

@@ -162,12 +162,11 @@ class Selections(InPlace, MeetingLabels, Elementwise):
         and "auto" leave a dimension as it is. One length alone stands for every dimension.
         """
         named = chunks if isinstance(chunks, Mapping) else dict.fromkeys(self.dims, chunks)
-        rules = {
-            dim: chunk_rule(chunk)
-            for dim, chunk in {**named, **by_name}.items()
-            if chunk not in (None, "auto")
-        }
-        unknown = rules.keys() - self.dims  # The engine names the dimension that may be meant.
+        given = {**named, **by_name}
+        unknown = given.keys() - self.dims  # The engine names the dimension that may be meant.
+        rules = {dim: chunk_rule(own) for dim, own in given.items() if own not in (None, "auto")}
+        if unused := unknown - rules.keys():
+            raise RequestRefused(f"there is no dimension {min(unused)!r}; choose from {self.dims}")
 
         def rechunk(variable: Variable) -> Variable:
             fitting = {dim: rules[dim] for dim in rules if dim in variable.dims or dim in unknown}

@@ -105,6 +105,8 @@ def source(
     if isinstance(location, xr.Dataset | xr.DataArray):
         if old_result == "error":
             check_is_not_old(location)
+        if group:
+            raise RequestRefused("an xarray object has no groups\n  Open that group with xarray.")
         if valid_range == "apply":
             raise RequestRefused(
                 "an xarray object gives the values that it shows, whatever its valid range\n"
