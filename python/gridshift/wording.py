@@ -57,6 +57,7 @@ _REWORDINGS: list[tuple[str, str | Callable[[re.Match[str]], str]]] = [
     (r"\n  As a command: .*", ""),
     (r"(?<!\S)--time-(gaps|overlaps) allow", r'time_\1="allow" to gridshift.source'),
     (r"(?<!\S)--update\b", 'mode="update"'),
+    (r"(?<!\S)--allow-loss\b", "allow_loss=True"),
     (r"(?<!\S)--overwrite\b", 'mode="w"'),
     (rf"(?<!\S)--({_KEYWORDS})\b(?: (\d\w+))?", _keyword),
     (r"(?<!\S)--chunks\b", "chunks"),

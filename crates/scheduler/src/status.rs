@@ -28,6 +28,8 @@ pub struct Submission {
     pub request: LogicalPlan,
     /// What the job does with a result that DEST already holds.
     pub mode: WriteMode,
+    /// Whether an update may drop values that the result holds.
+    pub allows_loss: bool,
     /// The user who owns the job. Only the operator may set this; a token names its own user.
     pub user: Option<String>,
     /// For benchmarks: checksum the result's files and throw them away. DEST is not touched.

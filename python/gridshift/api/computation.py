@@ -221,6 +221,7 @@ class Computation(Request):
         append_dim: str | None = None,
         region: Region = None,
         same_units: bool = False,
+        allow_loss: bool = False,
         cluster: Cluster = None,
         progress: bool | None = None,
         trace: str | os.PathLike[str] | None = None,
@@ -245,6 +246,8 @@ class Computation(Request):
             "a" adds variables to a store, as in xarray.
             "w" replaces an earlier result of Gridshift, once the new one is complete.
             "update" brings it up to date with its source, and computes only what has changed.
+        allow_loss
+            Lets an update drop values that the result holds and its source no longer gives.
         cluster
             A `gridshift.Client` or its folder, or a Dask `Client`, whose workers each get a node.
             None uses the latest `gridshift.Client`, or else starts nodes here for this job.
@@ -257,9 +260,10 @@ class Computation(Request):
         ------
         RequestRefused, JobFailed, JobCancelled
         """
+        _check_may_lose(mode, allow_loss)
         if edit := Edit.of(mode, append_dim, region, same_units):
             return edit_store(self, store, edit, options, cluster, progress=progress, trace=trace)
-        job = self._start(store, cluster, options, trace, **_switches(mode or "w-"))
+        job = self._start(store, cluster, options, trace, **_switches(mode or "w-", allow_loss))
         return job.result(progress)
 
     def submit(
@@ -267,6 +271,7 @@ class Computation(Request):
         store: Location,
         *,
         mode: Mode = "w-",
+        allow_loss: bool = False,
         cluster: Cluster = None,
         trace: str | os.PathLike[str] | None = None,
         **options: Unpack[Options],
@@ -276,7 +281,9 @@ class Computation(Request):
         On a cluster the job goes on when Python ends. With `cluster=None` it ends with Python.
         So does one with a `trace` or with `mode="w"`, since this process has work to do at its end.
         """
-        return self._start(store, cluster, options, trace, detach=True, **_switches(mode))
+        _check_may_lose(mode, allow_loss)
+        switches = _switches(mode, allow_loss)
+        return self._start(store, cluster, options, trace, detach=True, **switches)
 
     def _start(
         self,
@@ -312,7 +319,7 @@ class Computation(Request):
             stores.remember(dest)
             return opened_for(job, dest, shaped)
 
-        has_work_at_the_end = any(on for name, on in switches.items() if name != "update")
+        has_work_at_the_end = any(switches.values()) and not switches.get("update")
         if detach and folder is not None and trace is None and not has_work_at_the_end:
             recorded = engine.call(*run, "--detach", plan=plan)
             keep_sources(self._source + plan, folder, recorded["id"])
@@ -333,8 +340,17 @@ def corner_of(variable: Variable, whole: str | None = None) -> xr.DataArray:
     return template_of(variable)
 
 
-def _switches(mode: str) -> dict[str, Any]:
-    return {"update": True} if mode == "update" else {"overwrite": _overwrites(mode)}
+def _switches(mode: str, allow_loss: bool) -> dict[str, Any]:
+    if mode == "update":
+        return {"update": True, "allow_loss": allow_loss}
+    return {"overwrite": _overwrites(mode)}
+
+
+def _check_may_lose(mode: str | None, allow_loss: bool) -> None:
+    if not isinstance(allow_loss, bool):
+        raise RequestRefused(f"allow_loss is True or False, and not {allow_loss!r}")
+    if allow_loss and mode != "update":
+        raise RequestRefused('allow_loss is only for mode="update"')
 
 
 def _overwrites(mode: str) -> bool:

@@ -32,6 +32,7 @@ impl Client {
             user: None,
             sink: true,
             mode: gridshift_storage::WriteMode::Resume,
+            allows_loss: false,
             allows_feedback: true,
             reuse: true,
             trace: false,

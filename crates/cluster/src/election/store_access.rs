@@ -275,6 +275,7 @@ mod tests {
             trace: false,
             fill: false,
             mode: gridshift_storage::WriteMode::Resume,
+            allows_loss: false,
             allows_feedback: true,
             reuse: true,
         };

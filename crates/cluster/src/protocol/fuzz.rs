@@ -59,6 +59,7 @@ fn control_messages() {
         trace: false,
         fill: false,
         mode: gridshift_storage::WriteMode::Resume,
+        allows_loss: false,
         allows_feedback: true,
         reuse: true,
     };

@@ -12,7 +12,7 @@ pub(crate) use gridshift_runtime::PROTOCOL_VERSION;
 pub(crate) const RELEASE: &str = env!("CARGO_PKG_VERSION");
 
 /// Covers the rest of `jobs/JOB`. A job of another version is fenced, and fails.
-pub(crate) const JOB_FORMAT: u32 = 15;
+pub(crate) const JOB_FORMAT: u32 = 16;
 
 /// Covers `lease/TERM`. Formats from 5 on are still read, to name the release that holds it.
 pub(crate) const LEASE_FORMAT: u32 = 7;

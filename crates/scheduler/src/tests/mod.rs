@@ -254,6 +254,7 @@ async fn job_asking(grid: &str, id: u64, user: &str, variable: u64, flags: &Requ
             trace: false,
             fill: false,
             mode: gridshift_storage::WriteMode::Resume,
+            allows_loss: false,
             allows_feedback: true,
             reuse: true,
         },

@@ -274,6 +274,7 @@ impl Workload {
             trace: false,
             fill: false,
             mode: gridshift_storage::WriteMode::Resume,
+            allows_loss: false,
             allows_feedback: true,
             reuse: self.reuse,
         }

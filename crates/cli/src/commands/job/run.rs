@@ -72,6 +72,9 @@ struct RunningArgs {
     /// Bring the result at DEST up to date, and compute only what has changed
     #[arg(long, conflicts_with_all = ["overwrite", "sink", "staging"])]
     update: bool,
+    /// Let the update drop values that the result holds and its source no longer gives
+    #[arg(long, requires = "update")]
+    allow_loss: bool,
     /// Name a series of NetCDF files, to which any request with this name may add periods
     #[arg(long, value_name = "NAME")]
     series: Option<String>,
@@ -147,6 +150,7 @@ impl RunCommand {
             source,
             dest,
             mode,
+            allows_loss: args.allow_loss,
             user: args.user.clone(),
             sink: args.sink,
             allows_feedback: !args.no_feedback,

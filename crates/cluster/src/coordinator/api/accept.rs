@@ -242,7 +242,7 @@ impl Acceptor {
             results::admit_user(context, &dest, (hash, mode), account.as_ref(), (&user, &passes))
         };
         if !submission.sink
-            && let request = (request_hash.as_str(), mode, &*plan, &metadata)
+            && let request = (request_hash.as_str(), &submission, &*plan, &metadata)
             && let Some(job) = self.join(&dest, &real_dest, request, id, &subscriber).await?
         {
             admit_user().await?;
@@ -381,7 +381,7 @@ impl Acceptor {
         &self,
         dest: &Destination,
         real_dest: &Location,
-        (request_hash, mode, plan, metadata): (&str, WriteMode, &JobPlan, &ResultMetadata),
+        (request_hash, asked, plan, metadata): (&str, &Submission, &JobPlan, &ResultMetadata),
         submission: JobId,
         subscriber: &Subscriber,
     ) -> Result<Option<JobId>, Error> {
@@ -392,7 +392,8 @@ impl Acceptor {
                 let record = job.record();
                 record.real_dest.as_ref().unwrap_or(&record.submission.dest) == real_dest
                     && record.request_hash == request_hash
-                    && record.submission.mode == mode
+                    && record.submission.mode == asked.mode
+                    && record.submission.allows_loss == asked.allows_loss
                     // Only its user vouches for a function's version.
                     && (record.user == subscriber.user || !record.submission.request.has_functions())
             });
