@@ -346,13 +346,3 @@ def test_a_request_is_planned_though_many_users_sources_hang(new_cluster, tmp_pa
         wait_until(lambda: len(waiting) == 8, "all planners to wait")
         shared.run("ada", f"{server.origin}/era.zarr", shared.ada / "out", *MEAN, "--detach")
         assert not any(request.done() for request in hanging)
-
-
-@pytest.mark.xfail(reason="the nodes resolve links with their own rights", raises=AssertionError)
-def test_a_path_through_a_closed_folder_tells_nothing_about_it(new_cluster, tmp_path):
-    shared = MultiUserCluster(new_cluster(1), tmp_path)
-    (shared.vault / "link").symlink_to(shared.data)
-    with shared.channel("ada") as channel:
-        sources = (shared.vault / name / "era.zarr" for name in ("link", "absent"))
-        replies = [channel.submit(w.submission(source, shared.ada / "out")) for source in sources]
-    assert replies[0][:2] == replies[1][:2]

@@ -325,32 +325,60 @@ with gridshift.Client("{site.folder}"):
     assert site.readers(home / "out.zarr") == {"ada", "nobody"}
 
 
-def test_without_acls_the_operator_is_told_and_the_cluster_deletes(site):
+@pytest.fixture
+def without_acls(site):
+    """Bo's folder, on a file system that has no ACLs."""
     subprocess.run(["mount", "-t", "ramfs", "none", site.bo], check=True)
-    try:
-        os.chown(site.bo, UIDS["nodes"], UIDS["nodes"])
-        site.do("bo", "run", site.era, dest := site.bo / "out.zarr", *MEAN)
-        assert site.readers(dest) == {"ada", "bo", "nobody"}
-        wait_until(lambda: "no POSIX ACLs" in str(site.cluster.status()["faults"]), "the warning")
-        assert site.shell("bo", "rm", "-r", dest).returncode != 0
-        site.do("bo", "delete", dest)
-        assert os.listdir(site.bo) == []
-        for folder in (site.ada, site.bo):
-            checks = gridshift("doctor", f"--dest={folder}/new", "--scratch-budget=16MiB")["checks"]
-            assert ("without POSIX ACLs" in str(checks)) == (folder == site.bo)
-    finally:
-        subprocess.run(["umount", "--lazy", site.bo], check=True)
+    os.chown(site.bo, UIDS["nodes"], UIDS["nodes"])
+    yield site.bo
+    subprocess.run(["umount", "--lazy", site.bo], check=True)
 
 
-@pytest.mark.xfail(reason="mode bits cannot let in one other account", raises=AssertionError)
-def test_without_acls_a_result_is_private(site):
-    subprocess.run(["mount", "-t", "ramfs", "none", site.bo], check=True)
-    try:
-        os.chown(site.bo, UIDS["nodes"], UIDS["nodes"])
-        site.do("bo", "run", site.era, dest := site.bo / "out.zarr", *MEAN)
-        assert site.readers(dest) == {"bo"}
-    finally:
-        subprocess.run(["umount", "--lazy", site.bo], check=True)
+@pytest.mark.parametrize("name", ["out.zarr", "new/out.icechunk", "out.nc"])
+def test_without_acls_a_users_dest_is_refused(site, without_acls, name):
+    without_acls.chmod(0o777)
+    assert "--not-private" in site.run("bo", site.era, without_acls / name, status=2)["error"]
+    assert os.listdir(without_acls) == []
+
+
+def test_without_acls_a_grant_can_give_up_privacy(site, without_acls):
+    grant = ("allow", site.folder, "--user=bo", f"--write={without_acls}")
+    assert gridshift(*grant, "--not-private")["not_private"] == {"bo": [str(without_acls)]}
+    run = ("run", site.era, dest := without_acls / "out.zarr", *MEAN)
+    site.do("bo", *run)
+    assert site.readers(dest) == {"ada", "bo", "nobody"}
+
+    assert gridshift(*grant)["not_private"] == {}
+    assert "--not-private" in site.do("bo", *run, "--update", status=2)
+    assert site.shell("bo", "rm", "-r", dest).returncode != 0
+    site.do("bo", "delete", dest)
+    assert os.listdir(without_acls) == []
+    site.cluster.run(site.era, dest, *MEAN)
+    for folder in (site.ada, site.bo):
+        checks = gridshift("doctor", f"--dest={folder}/new", "--scratch-budget=16MiB")["checks"]
+        assert ("without POSIX ACLs" in str(checks)) == (folder == without_acls)
+
+
+@pytest.mark.parametrize("folder", ["closed", "closed/open"])
+def test_a_link_in_a_closed_folder_is_like_a_name_that_does_not_exist(site, folder):
+    top = Path(tempfile.mkdtemp(dir=site.home))
+    (top / "closed/open").mkdir(parents=True)
+    for path, mode in [(top, 0o755), (top / "closed", 0o700)]:
+        os.chown(path, UIDS["nodes"], UIDS["nodes"])
+        path.chmod(mode)
+    (top / folder / "link").symlink_to(site.home)
+
+    def answers(name: str, status: int) -> list[str]:
+        way, dest = top / folder / name, f"ada/{top.name}"
+        requests = [(way / "data/era.zarr", site.home / dest), (site.era, way / dest)]
+        said = [site.do("ada", "run", *request, *MEAN, status=status) for request in requests]
+        return [text.replace(str(way), "") for text in said]
+
+    refusals = answers("link", 2)
+    assert refusals == answers("absent", 2)
+    assert all("real path" in refusal for refusal in refusals)
+    (top / "closed").chmod(0o711)
+    answers("link", 0)
 
 
 def test_in_a_bucket_a_user_needs_no_credentials_to_delete(s3, new_cluster, tmp_path):
@@ -522,12 +550,16 @@ def test_a_pass_that_a_groups_former_member_has_kept_expires(site, common):
         assert done.returncode == status, done.stderr
 
 
-@pytest.mark.xfail(reason="the nodes cannot give it a new pass", raises=AssertionError)
 def test_the_pass_of_a_result_that_the_nodes_cannot_write_expires(site, common):
     copy = f"cp -r private.zarr own.zarr; chown -R {UIDS['ada']}:{UIDS['nodes']} own.zarr"
     subprocess.run(f"{copy}; chmod -R u=rwX,g=rX,o= own.zarr", shell=True, cwd=common, check=True)
     source = common / "own.zarr"
     assert not is_accepted_with(site, pass_of(source), source, common / "copy.zarr")
+    run = ("run", source, site.bo / "of-the-group.zarr", "--var=t2m")
+    assert "only if they may write there" in site.do("bo", *run, status=2)
+    gridshift(*(grant := ("allow", site.folder, f"--read={source}")))
+    site.do("bo", *run)
+    gridshift(*grant, "--withdraw")
 
 
 def test_naming_its_owners_account_opens_no_private_result(site, common):

@@ -53,7 +53,8 @@ pub enum Error {
     /// The policy does not let this user read or write at this location.
     #[error(
         "{user} may not {action} {location}\n  \
-         Ask the cluster's operator to allow it, or the folder that a link in it leads to."
+         Ask the cluster's operator to allow it. If it has a link, give its real path: the nodes \
+         follow only links in granted folders, and in those that all accounts can enter."
     )]
     Forbidden {
         /// The user who asked.

@@ -1,8 +1,10 @@
 //! What one job may read.
 
+use std::path::Path;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Location, Result};
+use crate::{Error, Location, Result, StoreProvider, fs::links, provider::resolve_links_in};
 
 /// The places that a job's user may read. Nodes act with the operator's rights, so every location
 /// that comes from a user, or from a user's data, must pass [`Self::permit`] before it is opened.
@@ -24,6 +26,24 @@ pub enum ReadAccess {
 }
 
 impl ReadAccess {
+    /// `location` with the links resolved that this user may know of: those in a granted folder, or in
+    /// one that all accounts can enter. Any other link is treated like a name that does not exist.
+    pub async fn resolve_links(
+        &self,
+        stores: &dyn StoreProvider,
+        location: &Location,
+    ) -> Result<Location> {
+        let (Self::Within { folders, .. }, Some(_)) = (self, location.as_path()) else {
+            return stores.resolve_links(location).await;
+        };
+        let granted: Vec<_> =
+            folders.iter().filter_map(Location::as_path).map(Path::to_owned).collect();
+        let is_visible = move |folder: &Path| {
+            granted.iter().any(|granted| folder.starts_with(granted)) || links::is_open(folder)
+        };
+        resolve_links_in(location, is_visible).await
+    }
+
     /// The location to open for `target`, if that may be read. It makes no request: a user's
     /// location is [confined](Location::confined), so links and redirects fail when it is read.
     pub fn permit(&self, target: &Location) -> Result<Location> {

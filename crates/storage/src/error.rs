@@ -34,15 +34,14 @@ pub enum Error {
     NotAllowed(Location),
 
     /// A user's job would read or replace a result that another user has not shared.
-    #[error(
-        "{result} is a private result of {owner}\n  \
-         Ask them to `gridshift share` it, or the operator to `gridshift allow CLUSTER --read` it."
-    )]
+    #[error("{result} is a private result of {owner}\n  {advice}")]
     PrivateResult {
         /// The result's folder.
         result: Location,
         /// The user whose job began the result.
         owner: String,
+        /// What would open the result to this user.
+        advice: &'static str,
     },
 
     /// DEST holds something that a job must not write over.

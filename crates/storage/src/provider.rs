@@ -1,6 +1,6 @@
 //! The interface through which a node reaches every store, so that a simulation can replace them.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, path::Path, sync::Arc};
 
 use async_trait::async_trait;
 use object_store::ObjectStore;
@@ -143,15 +143,24 @@ impl StoreProvider for OsStores {
     }
 
     async fn resolve_links(&self, location: &Location) -> Result<Location> {
-        // Parsing refuses any `..` that was joined on.
-        let location: Location = location.to_string().parse()?;
-        let Some(path) = location.as_path().map(ToOwned::to_owned) else { return Ok(location) };
-        let real =
-            look_at(&location, panics::spawn_blocking(move || links::resolve(&path))).await?;
-        // A link that is left fails when a user's job meets it.
-        match real.map_err(|error| bad(&location.to_string(), error))? {
-            Some(real) => real.to_string_lossy().parse(),
-            None => Ok(location),
-        }
+        resolve_links_in(location, |_| true).await
+    }
+}
+
+/// `location` without those of its links that lie in a folder which `is_visible`.
+pub(crate) async fn resolve_links_in(
+    location: &Location,
+    is_visible: impl Fn(&Path) -> bool + Send + 'static,
+) -> Result<Location> {
+    // Parsing refuses any `..` that was joined on.
+    let location: Location = location.to_string().parse()?;
+    let Some(path) = location.as_path().map(ToOwned::to_owned) else { return Ok(location) };
+    let real =
+        look_at(&location, panics::spawn_blocking(move || links::resolve(&path, is_visible)))
+            .await?;
+    // A link that is left fails when a user's job meets it.
+    match real.map_err(|error| bad(&location.to_string(), error))? {
+        Some(real) => real.to_string_lossy().parse(),
+        None => Ok(location),
     }
 }

@@ -74,6 +74,10 @@ pub struct AllowCommand {
     /// Let one user write and read all that is under this folder; repeatable
     #[arg(long, value_name = "FOLDER", requires = "user", group = "personal")]
     write: Vec<Location>,
+    /// Accept that other accounts can read this user's results, where the file system has no POSIX ACLs.
+    /// Without this, a DEST there is refused
+    #[arg(long, requires = "write", conflicts_with = "withdraw")]
+    not_private: bool,
     /// Let one user run Python functions. That user can then read and change all that the nodes can,
     /// the cluster's keys and other users' data included
     #[arg(long, requires = "user", group = "personal")]
@@ -107,6 +111,7 @@ impl AllowCommand {
         };
         let grants = json!({
             "read": policy.readable(), "write": policy.writable(),
+            "not_private": policy.not_private(),
             "functions": policy.function_users(), "token_holder": holder,
         });
         output.answer(&grants, listing(&policy));
@@ -136,7 +141,9 @@ impl AllowCommand {
     ) -> Result<()> {
         let withdrawn = match (self.withdraw, writer) {
             (false, None) => return Ok(policy.allow_read(folder).await?),
-            (false, Some(user)) => return Ok(policy.allow_write(user, folder).await?),
+            (false, Some(user)) => {
+                return Ok(policy.allow_write(user, folder, !self.not_private).await?);
+            }
             (true, None) => policy.withdraw_read(folder).await?,
             (true, Some(user)) => policy.withdraw_write(user, folder).await?,
         };
@@ -164,10 +171,14 @@ fn listing(policy: &Policy) -> String {
     let row =
         |who: &str, what: &str, folder: &Location| [who.into(), what.into(), folder.to_string()];
     let reads = policy.readable().iter().map(|folder| row("every user", "reads", folder));
+    let write = |user: &String, folder: &Location| {
+        let is_open = policy.not_private().get(user).is_some_and(|own| own.contains(folder));
+        row(user, if is_open { "writes, not private," } else { "writes" }, folder)
+    };
     let writes = policy
         .writable()
         .iter()
-        .flat_map(|(user, folders)| folders.iter().map(move |folder| row(user, "writes", folder)));
+        .flat_map(|(user, folders)| folders.iter().map(move |folder| write(user, folder)));
     let functions = policy.function_users().iter();
     let functions =
         functions.map(|user| [user, "runs", "functions, with the nodes' rights"].map(String::from));

@@ -206,7 +206,11 @@ async fn store(location: &Location) -> Result<String> {
     OsStores.destination(location)?.probe().await?;
     let took = time(start.elapsed().as_secs_f64());
     let has_no_acls = location.as_path().is_some_and(gridshift_storage::acl::are_missing);
-    let caveat = if has_no_acls { "; without POSIX ACLs, it keeps no result private" } else { "" };
+    let caveat = if has_no_acls {
+        "; without POSIX ACLs, users' grants there need --not-private"
+    } else {
+        ""
+    };
     Ok(format!(
         "{location} has put-if-absent, and lists, moves and deletes; tried in {took}{caveat}"
     ))

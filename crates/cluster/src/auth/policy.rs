@@ -33,6 +33,8 @@ const MAX_USER_LOCATION_BYTES: usize = 32 << 10;
 /// The most names in a user's DEST. Each folder above it is looked into, and may be created.
 const MAX_USER_DEST_DEPTH: usize = 256;
 
+type FoldersByUser = BTreeMap<String, BTreeSet<Location>>;
+
 /// The folders that the operator has granted. With none, users may only read synthetic data, and
 /// write nowhere.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -45,10 +47,13 @@ pub struct Policy {
 #[serde(default, deny_unknown_fields)]
 pub(crate) struct Grants {
     read: BTreeSet<Location>,
-    write: BTreeMap<String, BTreeSet<Location>>,
+    write: FoldersByUser,
     /// The users who may run their own functions, and so can do all that the nodes can.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     functions: BTreeSet<String>,
+    /// Those folders of `write` in which a user's results need not be private.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    not_private: FoldersByUser,
 }
 
 impl Grants {
@@ -130,10 +135,12 @@ impl Policy {
     /// Whether this policy denies `user` anything that an `earlier` one allowed.
     pub(crate) fn withdraws_from(&self, user: &str, earlier: &Self) -> bool {
         let (now, then, none) = (&self.grants, &earlier.grants, BTreeSet::new());
-        let [writable_now, writable_then] =
-            [now, then].map(|policy| policy.write.get(user).unwrap_or(&none));
+        let shrinks = |then: &FoldersByUser, now: &FoldersByUser| {
+            !then.get(user).unwrap_or(&none).is_subset(now.get(user).unwrap_or(&none))
+        };
         !then.read.is_subset(&now.read)
-            || !writable_then.is_subset(writable_now)
+            || shrinks(&then.write, &now.write)
+            || shrinks(&then.not_private, &now.not_private)
             || (then.functions.contains(user) && !now.functions.contains(user))
     }
 
@@ -150,7 +157,7 @@ impl Policy {
     }
 
     /// The folders in which each user may write, and also read.
-    pub fn writable(&self) -> &BTreeMap<String, BTreeSet<Location>> {
+    pub fn writable(&self) -> &FoldersByUser {
         &self.grants.write
     }
 
@@ -160,10 +167,26 @@ impl Policy {
         Ok(())
     }
 
-    /// Lets `user` write and read all that is under `folder`.
-    pub async fn allow_write(&mut self, user: &str, folder: &Location) -> Result<(), Error> {
+    /// Those [writable](Self::writable) folders in which results need not be private.
+    pub fn not_private(&self) -> &FoldersByUser {
+        &self.grants.not_private
+    }
+
+    /// Lets `user` write and read all that is under `folder`. A grant that `is_private` holds only
+    /// where the file system can keep results so.
+    pub async fn allow_write(
+        &mut self,
+        user: &str,
+        folder: &Location,
+        is_private: bool,
+    ) -> Result<(), Error> {
         check_user_name(user)?;
         let folder = OsStores.resolve_links(folder).await?;
+        if is_private {
+            withdraw_from_user(&mut self.grants.not_private, user, &folder).await?;
+        } else {
+            self.grants.not_private.entry(user.to_owned()).or_default().insert(folder.clone());
+        }
         self.grants.write.entry(user.to_owned()).or_default().insert(folder);
         Ok(())
     }
@@ -175,10 +198,8 @@ impl Policy {
 
     /// Undoes [`Self::allow_write`], and says whether there was such a grant.
     pub async fn withdraw_write(&mut self, user: &str, folder: &Location) -> Result<bool, Error> {
-        let Some(own) = self.grants.write.get_mut(user) else { return Ok(false) };
-        let withdrawn = withdraw(own, folder).await?;
-        self.grants.write.retain(|_, folders| !folders.is_empty());
-        Ok(withdrawn)
+        withdraw_from_user(&mut self.grants.not_private, user, folder).await?;
+        withdraw_from_user(&mut self.grants.write, user, folder).await
     }
 
     /// The users who may run their own functions.
@@ -234,7 +255,7 @@ impl Policy {
         stores: &dyn StoreProvider,
     ) -> Result<Location, Error> {
         check_length(caller, dest)?;
-        let real_dest = self.resolve_outside_cluster(dest, stores).await?;
+        let real_dest = self.resolve_outside_cluster(caller, dest, stores).await?;
         let Caller::User(user) = caller else { return Ok(real_dest) };
         // `status` prints it on the operator's terminal, which would act on a control character.
         let is_printable = !real_dest.to_string().contains(char::is_control);
@@ -258,6 +279,12 @@ impl Policy {
         self.grants.write.get(user)?.iter().find(|folder| real_dest.is_within(folder))
     }
 
+    /// Whether the operator accepts that other accounts can read a result of `user` at `real_dest`.
+    pub(crate) fn waives_privacy(&self, user: &str, real_dest: &Location) -> bool {
+        let mut folders = self.grants.not_private.get(user).into_iter().flatten();
+        folders.any(|folder| real_dest.is_within(folder))
+    }
+
     /// Decides whether `caller` may read `source`, and returns the location that a job must read.
     pub(crate) async fn permit_read(
         &self,
@@ -267,10 +294,10 @@ impl Policy {
     ) -> Result<Location, Error> {
         let Caller::User(user) = caller else { return Ok(source.clone()) };
         check_length(caller, source)?;
-        let real_source = self.resolve_outside_cluster(source, stores).await?;
+        let real_source = self.resolve_outside_cluster(caller, source, stores).await?;
         // A glob may match anything under its folder, CLUSTER included.
         let reach = match real_source.split_glob() {
-            Some((folder, _)) => self.resolve_outside_cluster(&folder, stores).await?,
+            Some((folder, _)) => self.resolve_outside_cluster(caller, &folder, stores).await?,
             None => real_source.clone(),
         };
         let access = self.read_access(caller, stores).await?;
@@ -329,12 +356,12 @@ impl Policy {
     /// contains CLUSTER, a variable's name could lead there.
     async fn resolve_outside_cluster(
         &self,
+        caller: &Caller,
         location: &Location,
         stores: &dyn StoreProvider,
     ) -> Result<Location, Error> {
-        let (real, cluster) =
-            (stores.resolve_links(location).await?, stores.resolve_links(&self.cluster).await?);
-        if real.overlaps(&cluster) {
+        let real = self.read_access(caller, stores).await?.resolve_links(stores, location).await?;
+        if real.overlaps(&stores.resolve_links(&self.cluster).await?) {
             return Err(Error::InCluster(location.clone()));
         }
         Ok(real)
@@ -354,133 +381,16 @@ async fn withdraw(grants: &mut BTreeSet<Location>, folder: &Location) -> Result<
     Ok(grants.remove(folder) || grants.remove(&OsStores.resolve_links(folder).await?))
 }
 
-#[cfg(test)]
-mod tests {
-    use std::os::unix::fs::symlink;
-
-    use super::*;
-
-    /// All may read `data` and `s3://era/open`, and ada may write in `ada`.
-    struct Fixture(tempfile::TempDir);
-
-    impl Fixture {
-        async fn new() -> Self {
-            let fixture = Self(tempfile::tempdir().unwrap());
-            for folder in ["data", "ada", "private"] {
-                std::fs::create_dir(fixture.0.path().join(folder)).unwrap();
-            }
-            let allow = async |policy: &mut Policy| {
-                policy.allow_read(&fixture.at("data")).await?;
-                policy.allow_read(&fixture.at("s3://era/open")).await?;
-                policy.allow_write("ada", &fixture.at("ada")).await
-            };
-            fixture.edit(allow).await;
-            fixture
-        }
-
-        async fn edit(&self, change: impl AsyncFn(&mut Policy) -> Result<(), Error>) {
-            Policy::edit(&self.at("service/cluster"), change).await.unwrap();
-        }
-
-        fn at(&self, name: &str) -> Location {
-            let root: Location = self.0.path().to_str().unwrap().parse().unwrap();
-            let text = if name.contains("://") { name.into() } else { root.join(name).to_string() };
-            Location::from_typed(&text).unwrap()
-        }
-
-        fn link(&self, name: &str, target: &str) {
-            symlink(self.0.path().join(target), self.0.path().join(name)).unwrap();
-        }
-
-        async fn policy(&self) -> Policy {
-            let cluster = self.at("service/cluster");
-            Policy::load(&cluster.open().unwrap(), &cluster).await.unwrap()
-        }
-
-        async fn ask(&self, user: &str, source: &str, dest: &str) -> Result<Permitted, Error> {
-            let caller =
-                if user == "operator" { Caller::Operator } else { Caller::User(user.into()) };
-            self.policy().await.permit(&caller, &self.at(source), &self.at(dest), &OsStores).await
-        }
-    }
-
-    #[tokio::test]
-    async fn a_user_gets_what_is_listed_resolved_and_confined() {
-        let fixture = Fixture::new().await;
-        fixture.link("shortcut", "data");
-        for (source, real) in [
-            ("shortcut/era.zarr", "data/era.zarr"),
-            ("ada/earlier.zarr", "ada/earlier.zarr"),
-            ("s3://era/open/t2m", "s3://era/open/t2m"),
-            ("synth://?seed=1", "synth://?seed=1"),
-        ] {
-            let permitted = fixture.ask("ada", source, "ada/new/p90.zarr").await.unwrap();
-            assert_eq!(permitted.source, fixture.at(real).confined());
-            assert_eq!(permitted.dest, fixture.at("ada/new/p90.zarr").confined());
-        }
-    }
-
-    #[tokio::test]
-    async fn no_spelling_leads_a_user_elsewhere() {
-        let fixture = Fixture::new().await;
-        fixture.link("ada/out", "private");
-        for location in [
-            "private/x",
-            "ada/../private/x",
-            "ada/out/x",
-            "ada/out/../private",
-            "adam",
-            "database",
-            "s3://era/opened",
-            "s3://era.example.org/open",
-            "gs://era/open",
-            "https://era/open",
-            "s3://era/open?endpoint=example.org",
-        ] {
-            for (source, dest) in [(location, "ada/p90"), ("data", location)] {
-                let refusal = fixture.ask("ada", source, dest).await;
-                assert!(matches!(refusal, Err(Error::Forbidden { .. })), "{source} to {dest}");
-            }
-        }
-        assert!(fixture.ask("ada", "data", "data/p90").await.is_err());
-        assert!(fixture.ask("bo", "data", "ada/p90").await.is_err());
-
-        // To turn the granted folder itself into a link moves no grant.
-        std::fs::remove_dir_all(fixture.0.path().join("ada")).unwrap();
-        fixture.link("ada", "private");
-        assert!(fixture.ask("ada", "data", "ada/p90").await.is_err());
-    }
-
-    #[tokio::test]
-    async fn nobody_writes_into_the_cluster_and_no_user_reads_it() {
-        let fixture = Fixture::new().await;
-        fixture.link("ada/in", "service/cluster");
-        fixture.edit(async |policy| policy.allow_write("ada", &fixture.at("")).await).await;
-        for location in ["service", "service/cluster", "service/cluster/tokens", "ada/in/x"] {
-            for (user, source, dest) in [
-                ("operator", "data", location),
-                ("ada", "data", location),
-                ("ada", location, "ada/p90"),
-            ] {
-                let refusal = fixture.ask(user, source, dest).await;
-                assert!(matches!(refusal, Err(Error::InCluster(_))), "{user}: {source} to {dest}");
-            }
-        }
-        let anywhere = fixture.ask("operator", "private/a", "s3://b/c").await.unwrap();
-        assert_eq!(anywhere.source, fixture.at("private/a"));
-    }
-
-    #[tokio::test]
-    async fn a_withdrawn_grant_is_gone() {
-        let fixture = Fixture::new().await;
-        let withdraw = async |policy: &mut Policy| {
-            assert!(policy.withdraw_read(&fixture.at("data")).await.unwrap());
-            assert!(!policy.withdraw_write("bo", &fixture.at("ada")).await.unwrap());
-            assert!(policy.withdraw_write("ada", &fixture.at("ada")).await.unwrap());
-            Ok(())
-        };
-        fixture.edit(withdraw).await;
-        let policy = fixture.policy().await;
-        assert_eq!((policy.readable().len(), policy.writable().len()), (1, 0));
-    }
+async fn withdraw_from_user(
+    grants: &mut FoldersByUser,
+    user: &str,
+    folder: &Location,
+) -> Result<bool, Error> {
+    let Some(own) = grants.get_mut(user) else { return Ok(false) };
+    let withdrawn = withdraw(own, folder).await?;
+    grants.retain(|_, folders| !folders.is_empty());
+    Ok(withdrawn)
 }
+
+#[cfg(test)]
+mod tests;

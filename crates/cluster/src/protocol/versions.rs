@@ -30,4 +30,4 @@ pub(crate) const ENDING_FORMAT: u32 = 8;
 pub(crate) const DECLARATIONS_FORMAT: u32 = 1;
 
 /// Covers `policy.json`. Older formats are still read. With a newer one, users may do nothing.
-pub(crate) const POLICY_FORMAT: u32 = 3;
+pub(crate) const POLICY_FORMAT: u32 = 4;

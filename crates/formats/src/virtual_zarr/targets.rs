@@ -84,7 +84,9 @@ impl Targets {
             assert_ne!(self.access, ReadAccess::Anywhere, "a user's source has the user's access");
             // The job will follow no link. A path that leads outside the grants fails as it is
             // written, so that the error does not tell where it leads.
-            let real = async { stores.resolve_links(&Location::from_typed(url)?).await }.await;
+            let real =
+                async { self.access.resolve_links(stores, &Location::from_typed(url)?).await };
+            let real = real.await;
             match real.and_then(|real| self.access.permit(&real)) {
                 Ok(permitted) => permitted,
                 Err(_) if url.starts_with('/') && url.contains("/../") => {

@@ -5,7 +5,7 @@
 //! that a group may read also expires.
 
 use std::{
-    io::{self, ErrorKind},
+    io,
     time::{Duration, SystemTime},
 };
 
@@ -51,7 +51,6 @@ impl Pass {
     }
 
     /// Draws a new pass if the result's had expired by the time `shown`, and returns whether it did.
-    /// A result that the nodes may not write keeps its pass.
     pub fn renew_if_expired(root: &OpenRoot, id: u64, shown: SystemTime) -> io::Result<bool> {
         let folder = root.open_folder()?;
         let valid = unix_s(shown - LIFETIME)..=unix_s(SystemTime::now() + LIFETIME);
@@ -61,11 +60,7 @@ impl Pass {
         {
             return Ok(false);
         }
-        let unwritable = [ErrorKind::PermissionDenied, ErrorKind::ReadOnlyFilesystem];
-        match Self::draw(root, id) {
-            Err(error) if unwritable.contains(&error.kind()) => Ok(false),
-            drawn => drawn.map(|()| true),
-        }
+        Self::draw(root, id).map(|()| true)
     }
 }
 

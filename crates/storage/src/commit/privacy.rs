@@ -4,7 +4,13 @@
 //! each folder of referenced files before any node does, and it does so through [`WithoutPrivateResults`].
 
 use std::{
-    io::{self, Read},
+    io::{
+        self,
+        ErrorKind::{
+            InvalidFilename, NotADirectory, NotFound, PermissionDenied, ReadOnlyFilesystem,
+        },
+        Read,
+    },
     sync::Arc,
     time::SystemTime,
 };
@@ -26,6 +32,11 @@ use crate::{
 
 /// The user name of the operator's own jobs. No user may have it.
 pub const OPERATOR: &str = "operator";
+
+const NOT_SHARED: &str =
+    "Ask them to `gridshift share` it, or the operator to `gridshift allow CLUSTER --read` it.";
+const PASS_NOT_RENEWABLE: &str = "A group may read it, but the nodes can check who is still in that \
+    group only if they may write there. Ask the operator to `gridshift allow CLUSTER --read` it.";
 
 /// The holder of a token who has submitted a job.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -58,8 +69,8 @@ impl Requester {
                 Err(error) if is_dead_end(error) => break,
                 Err(error) => return Err(failed(&result, error)),
             };
-            match self.owner_if_closed(&result, folder) {
-                Ok(Some(owner)) => return Err(Error::PrivateResult { result, owner }),
+            match self.refusal(&result, folder) {
+                Ok(Some(refusal)) => return Err(refusal),
                 Err(error) if !is_dead_end(&error) => return Err(failed(&result, &error)),
                 _ => {}
             }
@@ -67,27 +78,32 @@ impl Requester {
         Ok(())
     }
 
-    /// The other user whose `result` is in `folder`, unless they have shared it.
-    fn owner_if_closed(&self, result: &Location, folder: &OpenRoot) -> io::Result<Option<String>> {
+    /// Why the `result` in `folder` is closed to this user, if it is.
+    fn refusal(&self, result: &Location, folder: &OpenRoot) -> io::Result<Option<Error>> {
         let claim = confined_dest(result)?.claim_record_in(folder)?;
         let Some(ClaimRecord { id, user: Some(owner), .. }) = claim else { return Ok(None) };
         let opened = || folder.open_folder();
         if owner == self.user || acl::is_open_to_all(&opened()?)? {
             return Ok(None);
         }
+        let closed = |advice| Error::PrivateResult { result: result.clone(), owner, advice };
         if !acl::is_shared_with(&opened()?, self.uid)? {
-            return Ok(Some(owner));
+            return Ok(Some(closed(NOT_SHARED)));
         }
         let Some(passes) = &self.passes else { return Ok(None) };
-        if Pass::renew_if_expired(folder, id, self.shown_at).map_err(io::Error::other)?
-            && let Some((parent, _)) = result.split_name()
-        {
+        let is_renewed = match Pass::renew_if_expired(folder, id, self.shown_at) {
+            Err(error) if matches!(error.kind(), PermissionDenied | ReadOnlyFilesystem) => {
+                return Ok(Some(closed(PASS_NOT_RENEWABLE)));
+            }
+            renewed => renewed.map_err(io::Error::other)?,
+        };
+        if is_renewed && let Some((parent, _)) = result.split_name() {
             // A glob would otherwise be refused, and planned again, for each result that it matches.
             confined_dest(&parent)
                 .and_then(|parent| parent.renew_passes_inside(self.shown_at))
                 .ok();
         }
-        Ok((!passes.contains(&Pass::of(folder, id)?)).then_some(owner))
+        Ok((!passes.contains(&Pass::of(folder, id)?)).then(|| closed(NOT_SHARED)))
     }
 }
 
@@ -97,7 +113,6 @@ fn confined_dest(folder: &Location) -> io::Result<Destination> {
 }
 
 fn is_dead_end(error: &io::Error) -> bool {
-    use io::ErrorKind::{InvalidFilename, NotADirectory, NotFound, PermissionDenied};
     matches!(error.kind(), NotFound | NotADirectory | PermissionDenied | InvalidFilename)
 }
 

@@ -22,7 +22,7 @@ use rustix::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::PathHandle;
+use super::{PathHandle, links};
 use crate::read::recent::OVERLAYFS_MAGIC;
 
 /// The type of FUSE file systems, as `statfs(2)` lists it.
@@ -64,7 +64,7 @@ pub enum Reader {
 pub enum Privacy {
     /// The folder is private.
     Private,
-    /// Every account can read it, because its file system cannot let in the user alone.
+    /// Its file system cannot let in the user alone.
     NoAcls,
     /// Every account can read it, because another account made it so, and it cannot be replaced.
     /// Nothing was changed.
@@ -191,7 +191,7 @@ pub fn create_private(
     if found.uid() != own_uid() {
         // Whoever made the folder has chosen its permissions.
         check_trusted(&found, granted, uid)?;
-        let is_left_open = is_open(&found) && !is_hidden(dest);
+        let is_left_open = is_open(&found) && dest.parent().is_none_or(links::is_open);
         return Ok((if is_left_open { Privacy::LeftOpen } else { Privacy::Private }, inode));
     }
     let (top, inside) = new_lists(dest, granted, uid, &parent)?;
@@ -205,8 +205,7 @@ pub fn create_private(
     if let Err(error) = folder.set_permissions(Permissions::from_mode(mode)) {
         tracing::debug!(%error, "the file system has no permissions");
     }
-    let is_closed = mode & 0o005 == 0 || is_hidden(dest);
-    Ok((if is_closed { Privacy::Private } else { Privacy::NoAcls }, inode))
+    Ok((Privacy::NoAcls, inode))
 }
 
 /// The lists of a new result at `dest`, in the folder `parent`: that of its top folder, and that of all inside.
@@ -426,12 +425,6 @@ fn lasting_inode(folder: &File) -> io::Result<Option<u64>> {
 
 pub(super) fn own_uid() -> u32 {
     rustix::process::geteuid().as_raw()
-}
-
-/// Whether a folder above `dest` is closed to other accounts.
-fn is_hidden(dest: &Path) -> bool {
-    let is_closed = |folder: &Path| folder.metadata().is_ok_and(|found| found.mode() & 0o001 == 0);
-    dest.ancestors().skip(1).any(is_closed)
 }
 
 /// Turns the error of a file system without ACLs into false. SMB and FUSE mounts report it in several ways.

@@ -3,6 +3,7 @@
 use std::{
     collections::VecDeque,
     ffi::OsString,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
@@ -16,8 +17,9 @@ const MAX_LINKS: usize = 40;
 /// `path`, which is absolute, without its links. `None` if it has too many, or is too deep.
 ///
 /// Unlike `realpath`, this treats a name that does not exist like a folder that does. So the
-/// outcome does not tell a user what is in a folder that only the nodes may read.
-pub(crate) fn resolve(path: &Path) -> Option<PathBuf> {
+/// outcome does not tell a user what is in a folder that only the nodes may read. A link is
+/// treated so too, unless its folder `is_visible`.
+pub(crate) fn resolve(path: &Path, is_visible: impl Fn(&Path) -> bool) -> Option<PathBuf> {
     let mut rest: VecDeque<OsString> = path.iter().map(Into::into).collect();
     let (mut real, mut links, mut lookups) = (PathBuf::new(), 0, 0);
     // How many of the last names in `real` do not exist. Nothing under those is looked up.
@@ -35,20 +37,26 @@ pub(crate) fn resolve(path: &Path) -> Option<PathBuf> {
         }
         lookups += 1;
         match real.read_link() {
-            Ok(target) => {
+            Ok(target) if real.parent().is_some_and(&is_visible) => {
                 real.pop();
                 links += 1;
                 let names = target.iter().rev().filter(|name| *name != ".");
                 names.for_each(|name| rest.push_front(name.into()));
             }
             Err(error) if Errno::from_io_error(&error) == Some(Errno::INVAL) => {}
-            Err(_) => missing = 1,
+            _ => missing = 1,
         }
         if links > MAX_LINKS || lookups > MAX_PATH_DEPTH {
             return None;
         }
     }
     Some(real)
+}
+
+/// Whether all accounts can enter `folder`, and each folder above it.
+pub(crate) fn is_open(folder: &Path) -> bool {
+    let is_closed = |folder: &Path| folder.metadata().is_ok_and(|found| found.mode() & 0o001 == 0);
+    !folder.ancestors().any(is_closed)
 }
 
 #[cfg(test)]
@@ -68,8 +76,8 @@ mod tests {
         std::os::unix::fs::symlink(root.join("near/new"), root.join("far")).unwrap();
         for (path, real) in [("near/x", "a/b/x"), ("up", "a"), ("odd/b", "a/b"), ("far", "a/b/new")]
         {
-            assert_eq!(resolve(&root.join(path)), Some(root.join(real)));
+            assert_eq!(resolve(&root.join(path), |_| true), Some(root.join(real)));
         }
-        assert_eq!(resolve(&root.join("o/x")), None);
+        assert_eq!(resolve(&root.join("o/x"), |_| true), None);
     }
 }

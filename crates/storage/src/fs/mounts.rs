@@ -50,7 +50,11 @@ type Condition = fn(&str, &[&str]) -> bool;
 
 fn is_mounted(path: &Path, condition: Condition) -> bool {
     let mounts = std::fs::read_to_string("/proc/self/mounts").unwrap_or_default();
-    is_mounted_in(&mounts, || links::resolve(path).unwrap_or_else(|| path.into()), condition)
+    is_mounted_in(
+        &mounts,
+        || links::resolve(path, |_| true).unwrap_or_else(|| path.into()),
+        condition,
+    )
 }
 
 /// `mounts` is in the format of <https://man7.org/linux/man-pages/man5/fstab.5.html>.

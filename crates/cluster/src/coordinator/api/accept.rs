@@ -239,7 +239,7 @@ impl Acceptor {
         let dest = context.destination(&submission.dest)?.claiming_for(&user);
         let metadata = results::metadata_for(&dest, &real_dest, &submission, metadata).await?;
         let admit_user = || {
-            results::admit_user(context, &dest, (hash, mode), account.as_ref(), (&user, &passes))
+            results::admit_user(&policy, &dest, (hash, mode), account.as_ref(), (&user, &passes))
         };
         if !submission.sink
             && let request = (request_hash.as_str(), &submission, &*plan, &metadata)

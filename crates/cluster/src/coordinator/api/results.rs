@@ -223,7 +223,7 @@ fn on_file_system(account: Option<&(Location, Option<u32>)>) -> Option<(PathBuf,
 /// is the granted folder that holds it, and the user's id. Returns the inode number that the job's claim
 /// must have. The `user` who repeats another's request reads only those values, unless `passes` show more.
 pub(super) async fn admit_user(
-    context: &CoordinatorContext,
+    policy: &Policy,
     dest: &Destination,
     (request_hash, mode): (u128, WriteMode),
     account: Option<&(Location, Option<u32>)>,
@@ -231,6 +231,10 @@ pub(super) async fn admit_user(
 ) -> Result<Option<u64>, Error> {
     let Some((granted, uid)) = on_file_system(account) else { return Ok(None) };
     let location = dest.location();
+    let needs_acls = !policy.waives_privacy(user, location);
+    if needs_acls && on_folder(location, |folder| Ok(acl::are_missing(folder))).await? {
+        return Err(not_private(location, user, &granted));
+    }
     if mode == WriteMode::Resume {
         dest.check(request_hash).await?;
     } else {
@@ -247,14 +251,13 @@ pub(super) async fn admit_user(
         let admit = if mode == WriteMode::Recompute { acl::reset_readers } else { acl::add_reader };
         return on_folder(location, move |folder| admit(folder, &granted, uid)).await;
     }
-    let create = move |folder: &Path| acl::create_private(folder, &granted, uid);
+    let top = granted.clone();
+    let create = move |folder: &Path| acl::create_private(folder, &top, uid);
     let (privacy, inode) = on_folder(location, create).await?;
     match privacy {
-        Privacy::Private => {}
-        Privacy::NoAcls => context.store.report_fault(format!(
-            "every account can read {location}, because its file system has no POSIX ACLs; close \
-             the folder that holds it to others"
-        )),
+        // SMB and FUSE mounts may show only now that they keep no list.
+        Privacy::NoAcls if needs_acls => return Err(not_private(location, user, &granted)),
+        Privacy::Private | Privacy::NoAcls => {}
         Privacy::LeftOpen => {
             let refusal = format!(
                 "every account can enter the folder {location}, and the nodes cannot close it\n  \
@@ -264,6 +267,16 @@ pub(super) async fn admit_user(
         }
     }
     Ok(inode)
+}
+
+fn not_private(dest: &Location, user: &str, granted: &Path) -> Error {
+    let refusal = format!(
+        "other accounts could read {dest}, because its file system has no POSIX ACLs. No result was \
+         written\n  Choose another DEST, or ask the operator for `gridshift allow CLUSTER --user {user} \
+         --write {} --not-private`.",
+        granted.display()
+    );
+    Error::refused(FailureKind::AccessDenied, refusal)
 }
 
 /// Refuses another user's private repository as `dest`. Whoever repeats a request may read its result,
