@@ -165,6 +165,7 @@ fn call(
         is_core: over.contains(dim) || whole.contains(dim),
     };
     Ok(FunctionNode {
+        operator: id,
         input: input.node,
         roles: groups.roles,
         chunks: tile_lengths(function, input, axes)?,

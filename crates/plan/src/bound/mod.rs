@@ -52,8 +52,11 @@ pub(crate) fn bind<'a>(
     dataset: &'a Dataset,
     plan: &LogicalPlan,
     is_for_updates: bool,
+    stores_functions: bool,
 ) -> Result<(Graph<'a>, BoundResult), InvalidRequest> {
-    let (graph, yielded) = bind_operators(dataset, plan, is_for_updates)?;
+    let mut graph = Graph::new(dataset);
+    (graph.is_for_updates, graph.stores_functions) = (is_for_updates, stores_functions);
+    let (graph, yielded) = bind_operators(graph, plan)?;
     let outputs = plan.write().outputs.iter();
     let inputs: Vec<_> = outputs.map(|output| &yielded[output.input][..]).collect();
     write::bind(&graph, yielded.len(), plan.write(), &inputs).map(|result| (graph, result))
@@ -72,7 +75,7 @@ pub fn output_labels(
     dataset: &Dataset,
     plan: &LogicalPlan,
 ) -> Result<Vec<OutputLabels>, InvalidRequest> {
-    let (graph, yielded) = bind_operators(dataset, plan, false)?;
+    let (graph, yielded) = bind_operators(Graph::new(dataset), plan)?;
     let of_arrays = |arrays: &[array::Array]| OutputLabels {
         digests: digest::of_arrays(&graph, arrays),
         coordinates: (arrays.iter())
@@ -95,7 +98,7 @@ pub fn pinned_coordinates(
     dataset: &Dataset,
     plan: &LogicalPlan,
 ) -> Result<Vec<(Coordinate, String)>, InvalidRequest> {
-    let ((_, yielded), mut pinned) = (bind_operators(dataset, plan, false)?, Vec::new());
+    let ((_, yielded), mut pinned) = (bind_operators(Graph::new(dataset), plan)?, Vec::new());
     for operator in plan.operators() {
         if let Operator::Select(Select { input, dim, by: Selector::Digest(digests), .. }) = operator
         {

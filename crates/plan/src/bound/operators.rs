@@ -23,12 +23,10 @@ use crate::{
 
 /// The graph of `plan`, and the arrays that each operator before its write yields.
 pub(super) fn bind_operators<'a>(
-    dataset: &'a Dataset,
+    mut graph: Graph<'a>,
     plan: &LogicalPlan,
-    is_for_updates: bool,
 ) -> Result<(Graph<'a>, Vec<Vec<Array>>), InvalidRequest> {
-    let (mut graph, mut yielded) = (Graph::new(dataset), Vec::<Vec<Array>>::new());
-    graph.is_for_updates = is_for_updates;
+    let (dataset, mut yielded) = (graph.dataset, Vec::<Vec<Array>>::new());
     graph.has_narrow_extremes = plan.has_narrow_extremes();
     for (id, operator) in plan.operators().iter().enumerate() {
         let inputs: Vec<_> =

@@ -72,7 +72,7 @@ pub fn recipes(
     dataset: &Dataset,
     plan: &LogicalPlan,
 ) -> Result<BTreeSet<String>, InvalidRequest> {
-    let (graph, yielded) = super::operators::bind_operators(dataset, plan, false)?;
+    let (graph, yielded) = super::operators::bind_operators(Graph::new(dataset), plan)?;
     let written = plan.write().outputs.iter().flat_map(|output| &yielded[output.input]);
     let written: Vec<_> = written.cloned().collect();
     let axes = written.iter().flat_map(|array| &graph.nodes[array.node].axes);

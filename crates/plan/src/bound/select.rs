@@ -185,7 +185,9 @@ impl Pushdown<'_, '_> {
                 node.kind = NodeKind::Slice { whole: id, pushed_down: None };
             }
             NodeKind::Series { input, .. } => *input = self.narrow(*input, positions)?,
-            NodeKind::Function { call, .. } if call.is_independent_along(self.dim) => {
+            NodeKind::Function { call, .. }
+                if !self.graph.stores_functions && call.is_independent_along(self.dim) =>
+            {
                 let input = self.narrow(call.input, positions)?;
                 Rc::make_mut(call).input = input;
             }

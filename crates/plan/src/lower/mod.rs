@@ -79,9 +79,25 @@ pub(crate) fn lower(
     written: &[Written],
 ) -> Result<Vec<LoweredStage>, InvalidRequest> {
     let placements = Placements::new(graph, written.iter().map(|written| written.node));
+    let mut drafts = drafts(graph, &placements, written);
+    drafts.sort_by_key(|Draft { shuffle: Shuffle { reader, .. }, .. }| {
+        placements.depth(placements.weights_of(*reader).map_or(*reader, |weighted| weighted.input))
+    });
+    drafts.into_iter().map(|draft| draft.finish(graph, &placements)).collect()
+}
+
+/// Whether two of the stages that compute `written` would make the same call of a function.
+pub(crate) fn repeats_a_call(graph: &Graph, written: &[Written]) -> bool {
+    let placements = Placements::new(graph, written.iter().map(|written| written.node));
+    let (drafts, mut seen) = (drafts(graph, &placements, written), BTreeSet::new());
+    let mut calls = drafts.iter().filter_map(|draft| draft.shuffle.function.as_ref());
+    calls.any(|call| !seen.insert(call.operator))
+}
+
+fn drafts(graph: &Graph, placements: &Placements, written: &[Written]) -> Vec<Draft> {
     let mut lowering = Lowering {
         graph,
-        placements: &placements,
+        placements,
         drafts: Vec::new(),
         draft_ids: BTreeMap::new(),
         intermediates: BTreeSet::new(),
@@ -89,11 +105,7 @@ pub(crate) fn lower(
     for (index, Written { node, chunks, .. }) in written.iter().enumerate() {
         lowering.add(Target { node: placements.resolve(*node), written: Some(index) }, chunks);
     }
-    let mut drafts = lowering.drafts;
-    drafts.sort_by_key(|Draft { shuffle: Shuffle { reader, .. }, .. }| {
-        placements.depth(placements.weights_of(*reader).map_or(*reader, |weighted| weighted.input))
-    });
-    drafts.into_iter().map(|draft| draft.finish(graph, &placements)).collect()
+    lowering.drafts
 }
 
 impl LoweredStage {
@@ -155,7 +167,14 @@ impl Lowering<'_> {
                 || self.placements.groupings_of(target.node).is_empty()
                 || dim.is_none_or(|dim| !chunks.contains_key(dim))
         };
-        let on_tile = self.placements.shuffle_of(target.node).filter(has_chunks);
+        // So do other chunks of a function's result, if the function would be called again for them.
+        let is_only_call = |shuffle: &&Shuffle| {
+            shuffle.function.is_none()
+                || !graph.stores_functions
+                || *chunks == graph.nodes[target.node].chunks
+        };
+        let on_tile = self.placements.shuffle_of(target.node);
+        let on_tile = on_tile.filter(has_chunks).filter(is_only_call);
         let (shuffle, id) = if let Some(shuffle) = on_tile {
             (shuffle.clone(), *self.draft_ids.entry(key(&(shuffle, &**chunks))).or_insert(next))
         } else {

@@ -53,7 +53,7 @@ pub use self::{
 use crate::{
     bound,
     logical::{LogicalPlan, literal::split_qualified_name},
-    lower::lower,
+    lower::{lower, repeats_a_call},
     options::{ArrayEncoding, ZarrFormat},
     pipeline::{Origin, Pipeline, PipelineInput, Reader},
     schema::{Schema, attributes::Derivation},
@@ -122,6 +122,30 @@ fn stages_of(
     Ok((builder.stages, firsts))
 }
 
+/// Binds `logical` so that each call of a function is in one stage. A function may draw random numbers,
+/// and two stages would give one result two values (journal 3884).
+fn bind_calling_once<'a>(
+    dataset: &'a Dataset,
+    logical: &LogicalPlan,
+    is_for_updates: bool,
+) -> Result<(bound::graph::Graph<'a>, bound::write::BoundResult), InvalidRequest> {
+    let bind = |stores_functions| {
+        let (mut graph, result) = bound::bind(dataset, logical, is_for_updates, stores_functions)?;
+        bound::parts::find(&mut graph, result.arrays.iter().map(|written| written.node));
+        Ok::<_, InvalidRequest>((graph, result))
+    };
+    let (graph, result) = bind(false)?;
+    if !(logical.has_functions() && repeats_a_call(&graph, &result.arrays)) {
+        return Ok((graph, result));
+    }
+    let (mut graph, result) = bind(true)?;
+    // Each output of a call has its own part, and those may differ.
+    if repeats_a_call(&graph, &result.arrays) {
+        graph.parts.clear();
+    }
+    Ok((graph, result))
+}
+
 impl PhysicalPlan {
     /// Binds `logical` to the source's metadata and lowers it, or says what to change about it.
     pub fn new(dataset: &Dataset, logical: &LogicalPlan) -> Result<Self, InvalidRequest> {
@@ -144,8 +168,7 @@ impl PhysicalPlan {
         logical: &LogicalPlan,
         is_for_updates: bool,
     ) -> Result<Self, InvalidRequest> {
-        let (mut graph, result) = bound::bind(dataset, logical, is_for_updates)?;
-        bound::parts::find(&mut graph, result.arrays.iter().map(|written| written.node));
+        let (mut graph, result) = bind_calling_once(dataset, logical, is_for_updates)?;
         file_gaps::check(&graph, logical, result.arrays.iter().map(|written| written.node))?;
         let (stages, firsts) = match stages_of(&graph, logical, &result) {
             // A part has other chunks than its whole, and so may pass a limit that the whole does not.

@@ -25,7 +25,7 @@ pub(crate) use self::{
     weighted::{MatrixNode, WeightedNode},
 };
 use crate::{
-    logical::literal::qualified_name,
+    logical::{literal::qualified_name, operator::OperatorId},
     options::{AbsentChunks, ChunkSize, KeyLabels},
     schema::attributes::Derivation,
 };
@@ -152,6 +152,9 @@ pub(crate) type TileLengths = BTreeMap<String, (ChunkSize, AxisLabels)>;
 /// One call of a function on each tile. All its outputs share this.
 #[derive(Clone, PartialEq, Serialize)]
 pub(crate) struct FunctionNode {
+    /// The operator that makes the call. Its copies for selections have the same.
+    #[serde(skip)]
+    pub operator: OperatorId,
     /// A node with an expression for each argument, or else the only argument.
     pub input: NodeId,
     /// The role of each of the input's axes.
@@ -196,6 +199,8 @@ pub(crate) struct Graph<'a> {
     pub has_narrow_extremes: bool,
     /// Whether the plan is [for updates](crate::PhysicalPlan::for_updates).
     pub is_for_updates: bool,
+    /// Whether all readers of a function's result take it from one stored output.
+    pub stores_functions: bool,
     pub nodes: Vec<Node>,
     pub periods: Vec<Periods>,
     pub blocks: Vec<BlockedAxis>,
@@ -222,6 +227,7 @@ impl<'a> Graph<'a> {
             dataset,
             has_narrow_extremes: false,
             is_for_updates: false,
+            stores_functions: false,
             nodes: Vec::new(),
             periods: Vec::new(),
             blocks: Vec::new(),
