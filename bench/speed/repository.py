@@ -39,7 +39,9 @@ def write_source(path: Path, grid: tuple[int, ...]) -> None:
     noise = dask.array.random.default_rng().standard_normal((8760, *grid), chunks=(24, -1, -1))
     labels = {"time": xr.date_range("2019", periods=8760, freq="h")}
     labels |= {"lat": np.arange(grid[0]), "lon": np.arange(grid[1])}
-    xr.DataArray((280 + (noise * 64).round() / 8).astype("f4"), labels, name="t2m").to_zarr(path)
+    xr.DataArray(
+        (280 + (noise * 64).round() / 8).astype("f4"), labels, name="t2m", attrs={"units": "K"}
+    ).to_zarr(path)
 
 
 def by_gridshift(source: Path, request: Request, dest: Path, **how: str) -> None:

@@ -195,7 +195,7 @@ CASES = {
     "trend": Case("maps", trend, tuned=trend_by_covariance),
     "function": Case(
         "maps",
-        lambda ds: ds.t2m.reduce(coldest_week, "time"),
+        lambda ds: ds.t2m.reduce(gridshift.function(coldest_week, per_cell=True), "time"),
         tuned=lambda ds: on_series(ds.t2m, coldest_week),
     ),
     "rechunk": Case(

@@ -234,7 +234,7 @@ def test_text_of_netcdf_equals_the_bytes_that_xarray_has_stored(store):
 def test_a_store_with_two_marks_for_missing_values_takes_computed_ones(store):
     source = store.lazy(DATA, {"t2m": {"missing_value": np.float32(1e20), "_FillValue": None}})
     store.write(early(source))
-    store.write(late(source) * 1, **APPEND)
+    store.write(late(source) * 1, same_units=True, **APPEND)
     xr.testing.assert_equal(store.read(), DATA)
 
 
@@ -282,126 +282,78 @@ def test_every_edit_fits_the_store_that_xarray_has_made_of_the_same_file(store, 
     early(data).to_zarr(store.path, zarr_format=zarr_format)
     store.write(late(source), **APPEND)
     store.write(source.isel(time=slice(2, 7), rlat=slice(1, 3)), **AUTO)
-    store.write(early(source.packed) * 1, region={"time": slice(4)})
+    store.write(early(source.packed) * 1, region={"time": slice(4)}, same_units=True)
     for mode in ("r+", "a", "a-"):
-        store.write(source, mode=mode)
+        store.write(source, mode=mode, same_units=True)
     xr.testing.assert_equal(store.read(), data)
 
 
-CONVERSIONS = {
-    "K": lambda data: data - 273.15,
-    "kelvin": lambda data: (1.8 * (data - np.float32(273.15)) + 32).where(data > 0),
-    "degC": lambda data: data * 9 / 5 + 32,
-    "Pa": lambda data: (data / 100).resample(time="D").max(),
-    "kg m-2 s-1": lambda data: data.clip(min=0) * 24 * 3600,
-    "m": lambda data: 1000 * data,
+def celsius(values, **_):
+    return values - 273.15
+
+
+WITHOUT_UNITS = {
+    "arithmetic": celsius,
+    "anomaly": lambda t: t - t.mean("time"),
+    "comparison": lambda t: t > 280,
+    "apply_ufunc": lambda t: gs.apply_ufunc(lambda x: np.minimum(celsius(x), 30), t),
+    "map_blocks": lambda t: t.map_blocks(celsius, template=t),
+    "reduce": lambda t: t.expand_dims("one").reduce(lambda x, axis: celsius(x[0]), "one"),
+    "concat": lambda t: gs.concat([t[:2], celsius(t[2:])], "time"),
+    "combine_first": lambda t: t[:2].combine_first(celsius(t[2:])),
 }
 
 
-@pytest.mark.parametrize(
-    ("units", "convert"),
-    [
-        ("K", lambda data: (data + data) / 2 - 273.15),
-        ("K", lambda data: (DATA.t2m[0].drop_vars("time") > 0) * (data - 273.15)),
-        ("K", lambda data: (data - 273.15).interpolate_na("time")),
-        ("K", lambda data: (data - 273.15 - 0.5) * 1.02),
-        ("kg m-2 s-1", lambda data: (data + data) * 86400),
-        ("kg m-2 s-1", lambda data: data * 86400 * 30),
-        ("mm/hr", lambda data: data * 24),
-    ],
-)
-def test_a_conversion_is_noticed_beside_other_operands(store, units, convert):
-    early(data := with_attrs("t2m", units=units)).to_zarr(store.path)
-    store.refuses("units", convert(store.lazy(late(data)).t2m).rename("t2m"), **APPEND)
+@pytest.mark.parametrize("step", WITHOUT_UNITS)
+def test_values_whose_units_may_have_changed_do_not_join_a_store(store, step):
+    early().to_zarr(store.path)
+    changed = WITHOUT_UNITS[step](store.lazy(late()).t2m)
+    store.refuses("t2m has no units, and in the store it is in 'K'", changed, **APPEND)
 
 
-@pytest.mark.parametrize(
-    "correct",
-    [lambda t: (t - 273.15) * 1.01 + 273.15, lambda t: t + (t - 273.15) * (t > 0)],
-    ids=["there and back", "a term"],
-)
-def test_a_correction_may_be_computed_in_degrees_celsius(store, correct):
-    DATA.to_zarr(store.path)
-    stored = store.write(correct(store.lazy(DATA).t2m), **AUTO)
-    xr.testing.assert_allclose(stored.t2m, correct(DATA.t2m))
+@pytest.mark.parametrize("how", [APPEND, AUTO, {"mode": "a"}, {"mode": "r+"}], ids=str)
+@pytest.mark.parametrize(("stored", "new"), [("K", None), (None, "1"), (None, None), ("", "")])
+def test_an_edit_needs_units_on_both_sides_or_the_users_word(store, how, stored, new):
+    def in_units(data, units):
+        return data.drop_attrs() if units is None else with_attrs("t2m", data, units=units)
+
+    in_units(early(), stored).to_zarr(store.path)
+    values = in_units(late() if how is APPEND else early() + 1, new)
+    store.refuses("same_units=True", values, **how)
+    written = store.write(values, same_units=True, **how)
+    xr.testing.assert_equal(written.sel(time=values.time), values)
+    assert written.t2m.attrs.get("units") == stored
 
 
-@pytest.mark.parametrize(("units", "convert"), CONVERSIONS.items(), ids=CONVERSIONS)
-def test_converted_values_without_units_do_not_join_unconverted_ones(store, units, convert):
-    early(data := with_attrs("t2m", units=units)).to_zarr(store.path)
-    store.refuses("units", convert(store.lazy(late(data))), **APPEND)
-    store.refuses("units", convert(store.lazy(data).isel(time=[1])), **AUTO)
-    store.write(convert(store.lazy(late(data))).t2m.assign_attrs(units=units), **APPEND)
-
-
-@pytest.mark.parametrize(("units", "convert"), CONVERSIONS.items(), ids=CONVERSIONS)
-@pytest.mark.parametrize("stored_units", [None, "converted"])
-def test_the_conversion_that_made_a_store_may_be_appended(store, units, convert, stored_units):
-    data = with_attrs("t2m", units=units)
-    if stored_units:
-        early(with_attrs("t2m", convert(data), units=stored_units)).to_zarr(store.path)
-    else:
-        store.write(convert(store.lazy(early(data))))
-    stored = store.write(convert(store.lazy(late(data))), **APPEND)
-    xr.testing.assert_allclose(stored.t2m, convert(data).t2m, atol=1e-3)
-
-
-@pytest.mark.parametrize(
-    ("scale", "offset"), [(1, 18), (1, 32), (1, -32), (1, 273.15), (10, 0), (0.01, 0)]
-)
-def test_other_arithmetic_is_a_correction_whatever_the_values(store, scale, offset):
-    DATA.to_zarr(store.path)
-    stored = store.write(store.lazy(DATA) * scale + offset, **AUTO)
-    xr.testing.assert_allclose(stored.t2m, DATA.t2m * scale + offset)
-
-
-def test_an_empty_store_is_judged_by_its_units(store):
-    (DATA * np.nan).pipe(lambda data: with_attrs("t2m", data, units="K")).to_zarr(store.path)
-    store.refuses("units", store.lazy(DATA) - 273.15, **AUTO)
-    with_attrs("t2m", DATA * np.nan, units="degC").to_zarr(store.path, mode="w")
-    store.write(store.lazy(DATA) - 273.15, **AUTO)
-
-
-@pytest.mark.parametrize("is_ours", [False, True])
-def test_kelvins_are_not_appended_to_a_store_of_degrees_without_units(store, is_ours):
-    if is_ours:
-        store.write(store.lazy(early()) - 273.15)
-    else:
-        (early() - 273.15).drop_attrs().to_zarr(store.path)
-    store.refuses("units", late(), **APPEND)
-    store.refuses("units", DATA.isel(time=[1]), **AUTO)
-    store.write((store.lazy(late()) - 273.15).t2m.isel(time=[0]), **APPEND)
-    store.write(store.lazy(late()).t2m[1:].assign_attrs(units=""), **APPEND)
-    xr.testing.assert_equal(store.write(DATA, mode="r+"), DATA)
-
-
-@pytest.mark.parametrize("zarr_format", [2, 3])
-def test_a_packed_template_takes_the_units_of_its_first_region(store, zarr_format):
-    packing = {"dtype": "i2", "scale_factor": 0.01, "add_offset": 280, "_FillValue": -32768}
-    template = DATA.drop_attrs().chunk(time=4)
-    template.to_zarr(store.path, compute=False, zarr_format=zarr_format, encoding={"t2m": packing})
-    store.write(early(), **AUTO)
-    xr.Dataset({"mask": ("x", [1])}).to_zarr(store.path, mode="a")
-    assert store.write(late(), **AUTO).t2m.units == "K"
-    xr.testing.assert_allclose(store.read().t2m, DATA.t2m, atol=0.01)
-
-
-def test_a_result_that_is_rewritten_whole_gains_its_units(store):
-    store.write(store.lazy(early()) - 273.15)
-    store.write(early(), mode="a")
-    store.refuses("units", store.lazy(late()) - 273.15, **APPEND)
-    assert store.write(late(), **APPEND).t2m.units == "K"
-    gridshift("verify", store.path)
+def test_stated_units_settle_an_edit_and_are_never_overruled(store):
+    store.write(celsius(store.lazy(early()).t2m).assign_attrs(units="degC"))
+    store.refuses("is in 'K'", late(), same_units=True, **APPEND)
+    stored = store.write(celsius(store.lazy(late()).t2m).assign_attrs(units="degC"), **APPEND)
+    xr.testing.assert_allclose(stored.t2m, celsius(DATA.t2m))
 
 
 @pytest.mark.parametrize("blank", [np.nan, 0])
-def test_a_template_without_units_is_filled_in_any_one_kind_of_them(store, blank):
-    xr.full_like(early(), blank).drop_attrs().to_zarr(store.path)
-    store.write(DATA.isel(time=slice(2)), **AUTO)
-    store.refuses("degC", with_attrs("t2m", units="degC").isel(time=slice(2, 4)), **AUTO)
-    store.refuses("units", store.lazy(DATA.isel(time=slice(2, 4))) - 273.15, **AUTO)
-    store.write(DATA.isel(time=slice(2, 4)), **AUTO)
-    xr.testing.assert_equal(store.write(late(), **APPEND), DATA)
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_a_store_that_looks_blank_is_given_no_units(store, blank, zarr_format):
+    xr.full_like(early(), blank).drop_attrs().to_zarr(store.path, zarr_format=zarr_format)
+    store.refuses("in the store it has no units", late(), **APPEND)
+    store.refuses("in the store it has no units", DATA.isel(time=[1]), **AUTO)
+    assert "units" not in store.write(early(), same_units=True, **AUTO).t2m.attrs
+
+
+def test_an_append_may_bring_the_stores_own_mask_without_units(store):
+    data = DATA.assign(land=("lat", [0.0, 0.5, 1.0]))
+    early(data).to_zarr(store.path)
+    store.refuses("land has no units", late(data.assign(land=data.land * 100)), **APPEND)
+    xr.testing.assert_equal(store.write(late(data), **APPEND), data)
+
+
+def test_booleans_and_new_variables_need_no_units(store):
+    store.write(store.lazy(early()) > 280)
+    store.refuses("has no units", store.lazy(late()) * 1, **APPEND)
+    store.write(store.lazy(late()) > 280, **APPEND)
+    stored = store.write(celsius(store.lazy(DATA).t2m).rename("other"), mode="a")
+    xr.testing.assert_equal(stored.t2m, DATA.t2m > 280)
 
 
 @pytest.mark.parametrize(
@@ -415,7 +367,7 @@ def test_a_missing_value_need_not_lie_in_the_valid_range(store, attrs, encoding)
     data = with_attrs("t2m", DATA.clip(max=300), **attrs)
     data.t2m[:, 0, 0] = np.nan
     early(data).to_zarr(store.path, encoding={"t2m": encoding})
-    stored = store.write(store.lazy(late(data).drop_attrs()) + 0, **APPEND)
+    stored = store.write(store.lazy(late(data).drop_attrs()) + 0, same_units=True, **APPEND)
     xr.testing.assert_allclose(stored.t2m, data.t2m, atol=0.01)
 
 
@@ -560,72 +512,3 @@ def test_an_update_of_a_group_is_seen_from_its_consolidated_root(store):
     zarr.consolidate_metadata(root)
     store.write(source, mode="update")
     assert xr.open_zarr(root, group="daily").sizes["time"] == 8
-
-
-@pytest.mark.parametrize(
-    "formula", [lambda p, share: p * share / 100, lambda p, share: p / 100 / share]
-)
-def test_a_constant_may_belong_to_the_units_of_another_factor(store, formula):
-    data = with_attrs("t2m", units="Pa").assign(share=DATA.t2m.assign_attrs(units="%"))
-    early(data)[["t2m"]].to_zarr(store.path)
-    new = store.lazy(late(data))
-    store.write(formula(new.t2m, new.share).rename("t2m"), **APPEND)
-
-
-@pytest.mark.parametrize(
-    ("units", "convert"),
-    [
-        ("K", lambda t, bias: t - 273.15 + bias),
-        ("K", lambda t, bias: bias + (t - 273.15) * 1.02),
-        ("K", lambda t, bias: gs.apply_ufunc(np.subtract, t, 273.15)),
-        ("K", lambda t, bias: gs.apply_ufunc(lambda x, y: x * 1.8 - 459.67 + y, t, bias)),
-        ("K", lambda t, bias: t.map_blocks(lambda x: x - 273.15)),
-        ("K", lambda t, bias: t.resample(time="D").reduce(lambda x, axis: x.max(axis) - 273.15)),
-        ("Pa", lambda p, bias: gs.apply_ufunc(lambda x: x / 100, p)),
-    ],
-)
-def test_a_hidden_conversion_does_not_join_unconverted_values(store, units, convert):
-    data = with_attrs("t2m", units=units)
-    early(data).to_zarr(store.path)
-    new = store.lazy(late(data).assign(bias=(DATA.t2m * 0 + 0.3).assign_attrs(units=units)))
-    converted = convert(new.t2m, new.bias).rename("t2m")
-    store.refuses("units", converted, **APPEND)
-    store.write(converted.assign_attrs(units=units), **APPEND)
-
-
-@pytest.mark.parametrize(
-    "correct",
-    [
-        lambda t: gs.apply_ufunc(lambda x: (x - 273.15) * 1.01 + 273.15, t),
-        lambda t: gs.apply_ufunc(lambda x: np.where(x < 290, x, np.nan), t),
-        lambda t: gs.apply_ufunc(np.add, t, 273.15) - 273.15,
-        lambda t: t + 0.01 * (t - 273.15),
-        lambda t: t + ((t - 273.15) - (t - 273.15).mean("time")),
-    ],
-)
-def test_a_function_or_a_term_that_keeps_the_units_is_a_correction(store, correct):
-    early().to_zarr(store.path)
-    assert store.write(correct(store.lazy(late()).t2m), **APPEND).sizes["time"] == 8
-
-
-@pytest.mark.parametrize("zarr_format", [2, 3])
-def test_the_function_that_made_a_store_may_be_appended(store, zarr_format):
-    def celsius(kelvins):
-        return kelvins - 273.15
-
-    store.write(gs.apply_ufunc(celsius, store.lazy(early()).t2m), zarr_format=zarr_format)
-    stored = store.write(gs.apply_ufunc(celsius, store.lazy(late()).t2m), **APPEND)
-    xr.testing.assert_allclose(stored.t2m, DATA.t2m - 273.15)
-
-
-@pytest.mark.xfail(reason="nothing states either side's units", raises=pytest.fail.Exception)
-def test_computed_kelvins_are_not_appended_to_computed_degrees(store):
-    store.write(store.lazy(early()) - 273.15)
-    store.refuses("units", store.lazy(late()) + 0.5, **APPEND)
-
-
-@pytest.mark.xfail(reason="only a straight line is recognised", raises=pytest.fail.Exception)
-def test_a_function_that_does_more_than_convert_does_not_join_unconverted_values(store):
-    early().to_zarr(store.path)
-    clipped = gs.apply_ufunc(lambda x: np.minimum(x - 273.15, 30), store.lazy(late()).t2m)
-    store.refuses("units", clipped, **APPEND)

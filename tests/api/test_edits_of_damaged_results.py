@@ -68,7 +68,7 @@ def test_a_region_mends_a_damaged_chunk_of_an_array_with_a_valid_range(path, tmp
     source = gs.source(write(ranged, tmp_path / "in.zarr", {"time": 10}))
     ranged.to_zarr(path, encoding={"t2m": {"chunks": (10, 3, 4)}})
     (path / "t2m/c/1/0/0").write_bytes(b"junk")
-    (source.t2m[10:20] + 1).to_zarr(path, region="auto", cluster=cluster.location)
+    (source.t2m[10:20] + 1).to_zarr(path, region="auto", same_units=True, cluster=cluster.location)
     xr.testing.assert_equal(xr.open_zarr(path).t2m[10:20], DATA.t2m[10:20] + 1)
 
 

@@ -264,13 +264,19 @@ def test_a_key_may_share_labels_that_are_nan(both):
     both.assert_same("padded.groupby((key * padded.lon).rename('key')).max()")
 
 
-@pytest.mark.parametrize("code", ["a.combine_first(b)", "lib.merge([a, b])"])
+@pytest.mark.parametrize(
+    "code", ["a.combine_first(b)", "lib.merge([a, b])['t']", "lib.concat([a, b], 'time')"]
+)
 def test_values_in_different_units_are_not_combined(both, code):
-    both.run("a, b = t[:3].assign_attrs(units='K'), t[3:].assign_attrs(units='kelvin')")
+    both.run("a, b = t[:3].assign_attrs(units='1'), t[3:].assign_attrs(units='1')")
     both.assert_same(code)
-    both.run("b = b.assign_attrs(units='degC')")
-    with pytest.raises(RequestRefused, match="different units"):
-        both.ours(code)
+    assert both.ours(code).attrs["units"] == "1"
+    for other in ("okta", "%", "K"):
+        both.run(f"b = b.assign_attrs(units={other!r})")
+        with pytest.raises(RequestRefused, match="different units"):
+            both.ours(code)
+    both.run("b = b * 100")
+    assert "units" not in both.ours(code).attrs
 
 
 @pytest.mark.xfail(reason="it is left out, with a warning", raises=AssertionError)
@@ -339,22 +345,6 @@ def test_map_blocks_does_not_guess_a_coordinate_from_an_empty_block(both, code):
             lambda x: x.assign_coords(n=eval(code, {"x": x, "np": np}), height=2)
         )
     xr.testing.assert_equal(both.compute(lazy), both.eager["t"].assign_coords(height=2))
-
-
-@pytest.mark.parametrize(
-    ("units", "same", "other"),
-    [
-        ("m s**-1", "m/s", "km/h"),
-        ("mm/day", "mm d-1", "mm/s"),
-        ("kg m-2 s-1", "kg/s/m2", "kg/m2"),
-        ("W m-2", "W/m^2", "W m2"),
-    ],
-)
-def test_two_spellings_of_a_quotient_are_combined(both, units, same, other):
-    code = "t[:3].assign_attrs(units={!r}).combine_first(t[3:].assign_attrs(units={!r}))"
-    both.assert_same(code.format(units, same))
-    with pytest.raises(RequestRefused, match="different units"):
-        both.ours(code.format(units, other))
 
 
 def test_the_extremes_of_grouped_windows_of_booleans_add_as_numbers(both):
@@ -477,14 +467,12 @@ def test_assigned_times_take_the_place_of_auxiliary_ones(code, tmp_path):
     xr.testing.assert_equal(found.compute(), expected)
 
 
-@pytest.mark.parametrize("units", ["%", "1e-3", "g kg-1", "ppmv", "kg kg**-1", "(0 - 1)", "1.0"])
-def test_a_fraction_is_not_filled_with_a_scaled_one(units):
-    a, b = (xr.DataArray([1.0], dims="x", attrs={"units": own}) for own in ("1", units))
-    if units in ("kg kg**-1", "(0 - 1)", "1.0"):
-        gridshift.source(a).combine_first(b)
-    else:
-        with pytest.raises(RequestRefused, match="different units"):
-            gridshift.source(a).combine_first(b)
+def test_a_weighted_sum_has_no_units():
+    t = gridshift.source("synth://?years=2019..2019&grid=2x3").t2m
+    area = xr.DataArray(np.ones((2, 3)), {"lat": t.lat, "lon": t.lon}, attrs={"units": "m2"})
+    for weighted in (t.weighted(area), t.regions(area.expand_dims("region"), weights=area)):
+        assert weighted.mean().attrs["units"] == "K"
+        assert "units" not in weighted.sum().attrs
 
 
 def test_standard_dates_have_weeks_whatever_their_epoch(tmp_path):

@@ -33,7 +33,7 @@ def test_overlapping_and_empty_regions(name, both):
         expected = regional(both.eager["ds"].x.astype("f8"), FRACTIONS, AREA, name, skipna)
         found = both.compute(getattr(x, name)(skipna=skipna))
         xr.testing.assert_allclose(found, expected, rtol=1e-13)
-        assert found.attrs.get("units") == (None if name == "var" else "K")
+        assert found.attrs.get("units") == (None if name in ("sum", "var") else "K")
 
 
 def test_labels_give_the_groups_of_xarray(both):

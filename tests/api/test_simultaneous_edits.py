@@ -49,7 +49,9 @@ def once_before(monkeypatch, step: str, action):
 @pytest.mark.parametrize("step", ["Patch", "_add_attributes", "take_mark"])
 def test_a_correction_in_place_is_computed_again_after_another(store, cluster, monkeypatch, step):
     def add_one():
-        return (gs.source(store).t2m + 1).to_zarr(store, region="auto", cluster=cluster.location)
+        return (gs.source(store).t2m + 1).to_zarr(
+            store, region="auto", same_units=True, cluster=cluster.location
+        )
 
     once_before(monkeypatch, step, add_one)
     xr.testing.assert_equal(add_one().t2m, DATA.t2m[:6] + 1 + 1)
@@ -61,7 +63,9 @@ def test_a_correction_that_is_about_to_report_does_not_pass_for_an_interrupted_o
 ):
     def add_one():
         one = source.t2m[:6] * 0 + 1 if reads_others else 1
-        return (gs.source(store).t2m + one).to_zarr(store, region="auto", cluster=cluster.location)
+        return (gs.source(store).t2m + one).to_zarr(
+            store, region="auto", same_units=True, cluster=cluster.location
+        )
 
     def let_the_first_report():
         may_report.set()
@@ -85,7 +89,7 @@ def test_a_paused_correction_does_not_pass_for_an_interrupted_one(
 ):
     def add_one():
         corrected = gs.source(store).t2m + (source.t2m * 0 + 1)
-        return corrected.to_zarr(store, region="auto", cluster=cluster.location)
+        return corrected.to_zarr(store, region="auto", same_units=True, cluster=cluster.location)
 
     DATA.to_zarr(store := tmp_path / "out.zarr")
     monkeypatch.setattr(repetition, "_MAX_REPORTING_S", 1)
@@ -105,7 +109,9 @@ def test_a_paused_correction_does_not_pass_for_an_interrupted_one(
 def test_a_correction_through_xarray_undoes_no_other(store, source, cluster, monkeypatch, read):
     def add_one():
         opened = xr.open_zarr(store) if store.name == "theirs.zarr" else gs.open(store)
-        (read(opened, source) + 1).to_zarr(store, region="auto", cluster=cluster.location)
+        (read(opened, source) + 1).to_zarr(
+            store, region="auto", same_units=True, cluster=cluster.location
+        )
 
     once_before(monkeypatch, "Patch", add_one)
     try:
@@ -150,7 +156,9 @@ def test_an_edit_whose_commit_is_not_answered_is_applied_once(
         raise gs.GridshiftError.of(gs.errors.Failure("store_failed", "no answer in 30 s"))
 
     monkeypatch.setattr(gs.engine, "call", unanswered)
-    stored = (gs.source(store).t2m + 1).to_zarr(store, mode="r+", cluster=cluster.location)
+    stored = (gs.source(store).t2m + 1).to_zarr(
+        store, mode="r+", same_units=True, cluster=cluster.location
+    )
     xr.testing.assert_equal(stored.t2m, DATA.t2m[:6] + 1)
 
 
@@ -160,7 +168,9 @@ def test_an_outage_after_a_correction_does_not_ask_for_its_repetition(store, clu
 
     once_before(monkeypatch, "take_mark", fail)
     with pytest.raises(gs.GridshiftError, match="Do not make"):
-        (gs.source(store).t2m + 1).to_zarr(store, mode="r+", cluster=cluster.location)
+        (gs.source(store).t2m + 1).to_zarr(
+            store, mode="r+", same_units=True, cluster=cluster.location
+        )
     xr.testing.assert_equal(gs.source(store).t2m.compute(), DATA.t2m[:6] + 1)
 
 

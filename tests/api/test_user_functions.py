@@ -55,7 +55,7 @@ def check(build, archive, cluster):
         xr.testing.assert_equal(found, wanted)
         if isinstance(wanted, xr.DataArray):
             assert (found.name, found.dtype) == (wanted.name, wanted.dtype)
-            assert found.attrs.get("units") == wanted.attrs.get("units")
+            assert found.attrs.get("units") in (None, wanted.attrs.get("units"))
 
 
 def largest_above(values, axis=-1, *, limit):
@@ -127,6 +127,37 @@ def test_a_template_does_not_round_what_map_blocks_returns(archive, cluster):
     np.testing.assert_array_equal(found, third(xr.open_zarr(archive).x), strict=True)
     with pytest.raises(gridshift.FunctionFailed, match="result's float32 cannot hold"):
         x.map_blocks(third_unless_all_positive, template=x).compute(cluster=cluster.location)
+
+
+def in_days(block):
+    return (block > 0).assign_attrs(units="days", long_name="Warm days")
+
+
+@pytest.mark.parametrize(
+    ("call", "expected"),
+    [
+        (lambda x: x.reduce(np.nanmax, "time"), {"units": "K", "long_name": "Heat"}),
+        (lambda x: x.reduce(np.var, "time"), {}),
+        (lambda x: x.resample(time="YS").reduce(second_largest), {}),
+        (lambda x: gridshift.apply_ufunc(np.exp, x, keep_attrs=True), {}),
+        (lambda x: x.map_blocks(lambda block: block - 273.15), {"long_name": "Heat"}),
+        (lambda x: x.to_dataset().map_blocks(lambda block: -block).x, {"long_name": "Heat"}),
+        (lambda x: x.map_blocks(in_days, template=x), {"units": "days", "long_name": "Warm days"}),
+        (lambda x: x.map_blocks(lambda block: block.assign_attrs(units="K")), {"units": "K"}),
+    ],
+)
+def test_a_result_has_only_the_units_that_its_function_states(call, expected, archive, cluster):
+    x = gridshift.source(archive).x.assign_attrs(long_name="Heat", model="A")
+    assert call(x).compute(cluster=cluster.location).attrs == expected | {"model": "A"}
+
+
+def test_a_block_with_other_units_than_in_the_trial_fails_the_job(archive, cluster):
+    def guessing(block):
+        return block.assign_attrs(units="K" if block.min() > 0 else "degC")
+
+    x = gridshift.source(archive).x
+    with pytest.raises(gridshift.FunctionFailed, match="units 'degC', and in its trial 'K'"):
+        x.map_blocks(guessing, template=x).compute(cluster=cluster.location)
 
 
 def test_a_vectorized_function_may_return_an_integer_for_some_cells(archive, cluster):

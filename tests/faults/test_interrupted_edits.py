@@ -24,7 +24,10 @@ APPEND = "gs.source(source).to_zarr(store, append_dim='time')"
 REGION = "gs.source(source).to_zarr(store, region='auto')"
 FIRST_MOVE = completion_of("out.zarr/t2m/c/")
 LAST_MOVE = completion_of("out.zarr/zarr.json")
-IN_PLACE = "(gs.source(store).sel(time=slice('2019-01-04')) + 1).to_zarr(store, region='auto')"
+IN_PLACE = (
+    "(gs.source(store).sel(time=slice('2019-01-04')) + 1)"
+    ".to_zarr(store, region='auto', same_units=True)"
+)
 pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata")
 
 
@@ -119,7 +122,7 @@ def test_a_killed_region_that_is_repeated_takes_a_correction_of_its_source(bucke
 
 
 def test_a_killed_correction_in_place_is_applied_once(bucket):
-    in_place = "(gs.source(store) + 1).to_zarr(store, mode='a')"
+    in_place = "(gs.source(store) + 1).to_zarr(store, mode='a', same_units=True)"
     bucket.by_xarray(DATA, encoding=CHUNKS)
     bucket.kill_at(FIRST_MOVE, in_place)
     bucket.run(in_place)
@@ -127,7 +130,7 @@ def test_a_killed_correction_in_place_is_applied_once(bucket):
 
 
 def test_a_killed_sum_of_the_store_and_a_source_is_neither_skipped_nor_doubled(bucket):
-    add = "(gs.source(store) + gs.source(source)).to_zarr(store, mode='r+')"
+    add = "(gs.source(store) + gs.source(source)).to_zarr(store, mode='r+', same_units=True)"
     bucket.by_xarray(DATA, encoding=CHUNKS)
     bucket.kill_at(FIRST_MOVE, add, DATA)
     with pytest.raises(gs.GridshiftError, match="has now been finished"):
@@ -296,7 +299,7 @@ def test_a_killed_refresh_of_a_derived_variable_swallows_no_later_one(bucket):
     ("later", "steps"), [(APPEND, (4, 8)), (REGION, (0, 1))], ids=["append", "region"]
 )
 def test_a_killed_correction_does_not_pass_for_one_of_later_values(bucket, later, steps):
-    clip = "gs.source(store).clip(max=280).to_zarr(store, mode='r+')"
+    clip = "gs.source(store).clip(max=280).to_zarr(store, mode='r+', same_units=True)"
     bucket.by_xarray(days(0, 4), encoding=CHUNKS)
     bucket.kill_at(LAST_MOVE, clip)
     bucket.run(later, days(*steps))
@@ -313,7 +316,9 @@ def test_a_correction_that_is_killed_as_it_reports_is_not_repeated_unasked(bucke
     bucket.holds(days(0, 4) + 1)
 
 
-@pytest.mark.parametrize("call", ["(gs.source(store) + 1).to_zarr(store, mode='r+')", APPEND])
+@pytest.mark.parametrize(
+    "call", ["(gs.source(store) + 1).to_zarr(store, mode='r+', same_units=True)", APPEND]
+)
 def test_a_killed_edit_of_0_7_is_not_repeated_unasked(bucket, call):
     without_marks = (
         "from gridshift.edit import history, write; write.mark = lambda *_: ''; "
@@ -384,7 +389,7 @@ def test_a_variable_that_was_added_before_a_killed_region_leaves_the_result_ours
     bucket.run("gs.source(source).to_zarr(store)", days(0, 4))
     bucket.by_zarr().create_array("other", data=np.ones(2), dimension_names=["x"])
     zarr.consolidate_metadata(gs.stores.zarr_store(bucket.url, read_only=False))
-    in_place = "(gs.source(store).t2m + 1).to_zarr(store, region='auto')"
+    in_place = "(gs.source(store).t2m + 1).to_zarr(store, region='auto', same_units=True)"
     bucket.kill_at(FIRST_MOVE, in_place)
     bucket.run(in_place)
     bucket.holds((days(0, 4) + 1).assign(other=("x", [1, 1])))

@@ -286,7 +286,8 @@ def test_an_edit_of_another_programs_store_is_not_undone_under_a_stalled_write(s
 
     def add(number: int, env: dict[str, str]) -> subprocess.CompletedProcess:
         first = f"gridshift.source('{source}')[['t2m']].isel(time=slice(73))"
-        edit = f"({first} + {number}).to_zarr('{url}', region={{'time': slice(0, 73)}})"
+        how = "region={'time': slice(0, 73)}, same_units=True"
+        edit = f"({first} + {number}).to_zarr('{url}', {how})"
         command = [sys.executable, "-c", f"import gridshift; {edit}"]
         return subprocess.run(command, env=os.environ | env, capture_output=True, text=True)
 

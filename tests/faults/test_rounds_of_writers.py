@@ -37,7 +37,7 @@ def edit(together, source, store, cluster, step, day, number):
         "add a map": (t2m.isel(time=day, drop=True).rename(f"map{number}"), {"mode": "a"}),
     }[step]
     together.wait()
-    data.to_zarr(store, cluster=cluster, **how)
+    data.to_zarr(store, cluster=cluster, same_units=True, **how)
 
 
 def expect(held: xr.Dataset, step, day, number) -> xr.Dataset:

@@ -71,6 +71,7 @@ def indices(ds, module):
     if module is xr:
         return compute(ds.tas)
     template = compute(xr.open_zarr(sys.argv[2], chunks=None).tas * 0 + 280)
+    template = template.map(lambda array: array.assign_attrs(ds.tas.attrs))
     return ds.tas.chunk(lat=3, lon=4).map_blocks(versioned(compute, module), template=template)
 
 
@@ -81,5 +82,5 @@ for name, array in (
     expected.to_dataset() if isinstance(expected, xr.DataArray) else expected
 ).items():
     xr.testing.assert_allclose(found[name], array, rtol=1e-12, atol=1e-12)
-    assert case == "skewness" or found[name].attrs["units"] == array.attrs["units"]
+    assert found[name].attrs.get("units") == (array.units if case == "indices" else None)
 print(job.status().sub_shuffles - job.status().sub_shuffles_reused)

@@ -20,7 +20,8 @@ def call(block):
     return block * 0 + (f(block) if f.__code__.co_argcount else f())
 
 try:
-    limited = gridshift.function(call, memory="600MiB", dtype="f8", **globals().get("options", {}))
+    options = globals().get("options", dict(setup=None))
+    limited = gridshift.function(call, memory="600MiB", dtype="f8", **options)
     result = t2m.chunk(time="year").map_blocks(limited, template=t2m)
     print(*set(result.compute(cluster=sys.argv[1]).values.ravel()))
 except gridshift.FunctionFailed as error:
@@ -76,82 +77,6 @@ SETTINGS = {
     ),
 }
 
-INSTALLED_SETTINGS = {
-    "global": ("model.SCALE = 3", MODEL),
-    "function": ("model.scale = lambda: 3", MODEL),
-    "setter": (
-        "model.choose(3)",
-        "_k = 2\ndef scale(): return _k\ndef choose(k):\n    global _k\n    _k = k",
-    ),
-    "new item": ("model.OWN['k'] = 3", "OWN = {}\ndef scale(): return OWN.get('k', 2)"),
-    "array": ("model.K[0] = 3", "import numpy\nK = numpy.ones(1)\ndef scale(): return K[0]"),
-    "attribute": (
-        "model.config.k = 3",
-        "class Config:\n    k = 2\nconfig = Config()\ndef scale(): return config.k",
-    ),
-    "same digits": (
-        "model.OWN['start'] = '1961-03-02'",
-        "OWN = {'start': '1961-02-03'}\ndef scale(): return int(OWN['start'][5:7])",
-    ),
-    "other order": (
-        "model.OWN['k'].reverse()",
-        "OWN = {'k': ['2', '3']}\ndef scale(): return int(OWN['k'][0])",
-    ),
-    "memory": ("model.SOIL_MEMORY = 3", "SOIL_MEMORY = 2\ndef scale(): return SOIL_MEMORY"),
-    "converting setter": (
-        "model.choose(3)",
-        "_k = 2\ndef scale(): return _k\ndef choose(k):\n    global _k\n    _k = float(k)",
-    ),
-    "large array": (
-        "model.K[0] = 3",
-        "import numpy\nK = numpy.ones(100_000)\ndef scale(): return K[0]",
-    ),
-    "table": (
-        "model.OWN['k'] = 3",
-        "import pandas\nOWN = pandas.Series({'k': 2})\ndef scale(): return OWN['k']",
-    ),
-    "dict in a list": (
-        "model.OWN[0]['k'] = 3",
-        "OWN = [{'k': 2}]\ndef scale(): return OWN[0]['k']",
-    ),
-    "slot": (
-        "model.config.k = 3",
-        "class C: __slots__ = ['k']\nconfig = C()\nconfig.k = 2\ndef scale(): return config.k",
-    ),
-    "removed item": ("del model.OWN['k']", "OWN = {'k': 2}\ndef scale(): return OWN.get('k', 3)"),
-    "frozen slot": (
-        "object.__setattr__(model.config, 'k', 3)",
-        "from dataclasses import dataclass\n@dataclass(frozen=True, slots=True)\n"
-        "class C: k: int\nconfig = C(2)\ndef scale(): return config.k",
-    ),
-}
-HIDDEN_SETTINGS = {
-    "private dict": ("model._OWN['k'] = 3", "_OWN = {'k': 2}\ndef scale(): return _OWN['k']"),
-    "number in a closure": (
-        "model.scale.__closure__[0].cell_contents = 3",
-        "scale = (lambda k: lambda: k)(2)",
-    ),
-    "context variable": (
-        "model._K.set(3)",
-        "import contextvars\n_K = contextvars.ContextVar('k', default=2)\nscale = _K.get",
-    ),
-    "closure": (
-        "model.set_scale(3)",
-        "def make(own): return (lambda: own[-1]), own.append\nscale, set_scale = make([2])",
-    ),
-    "removed from a private dict": (
-        "del model._OWN['k']",
-        "_OWN = {'k': 2}\ndef scale(): return _OWN.get('k', 3)",
-    ),
-    "removed from a dict that the package empties": (
-        "del model.OWN['k']",
-        "OWN = {'k': 2}\ndef scale(): return OWN.get('k', 3)\ndef reset(): OWN.clear()",
-    ),
-    "private attribute": (
-        "model.config._k = 3",
-        "class Config: pass\nconfig = Config()\nconfig._k = 2\ndef scale(): return config._k",
-    ),
-}
 COMPILED_MODEL = """
 import ctypes
 def _variable(): return ctypes.c_int.in_dll(ctypes.CDLL(None), "optind")
@@ -159,33 +84,14 @@ def set_scale(k): _variable().value = k
 def scale(): return _variable().value
 """
 """It keeps its setting in a variable of the C library."""
-AFTER_SETTING = "import model\nmodel.set_scale(3)\ndef f(): return {}\n"
-LAZY_MODEL = """
-import functools
-{flag}, _table = False, {{}}
-{decorator}
-def {load}():
-    global {flag}
-    {flag}, _table["scale"] = True, 2
-def scale():
-    if not {flag}:
-        {load}()
-    return _table.get("scale", 1)
-"""
-STATEFUL_MODEL = """
-import threading, time
-IMPORTED_AT = time.time_ns()
-NAMES = list(set("abcdefgh"))
-for name in NAMES: pass
-_is_ready, _lock, _results, _calls = False, None, {}, 0
-def scale():
-    global _is_ready, _lock, _calls
-    if not _is_ready:
-        _is_ready, _lock = True, threading.Lock()
-    with _lock:
-        _calls += 1
-        return _results.setdefault("scale", 2)
-"""
+INSTALLED_SETTINGS = {
+    "global": ("model.SCALE = 3", MODEL),
+    "closure": (
+        "model.set_scale(3)",
+        "def make(own): return (lambda: own[-1]), own.append\nscale, set_scale = make([2])",
+    ),
+    "compiled code": ("model.set_scale(3)", COMPILED_MODEL),
+}
 
 
 class Project:
@@ -228,62 +134,23 @@ def test_a_module_and_its_functions_share_their_globals(project, case):
     assert project.run(script, {"model.py": model}) == "3.0"
 
 
-@pytest.mark.parametrize("case", [*INSTALLED_SETTINGS, *HIDDEN_SETTINGS])
-def test_a_setting_of_an_installed_package_is_refused_unless_setup_makes_it(project, case):
-    setting, model = (INSTALLED_SETTINGS | HIDDEN_SETTINGS)[case]
-    script = f"import model\ndef setup(): {setting}\ndef f(): return model.scale()\n"
+@pytest.mark.parametrize("case", INSTALLED_SETTINGS)
+def test_a_less_common_package_is_refused_unless_setup_makes_its_settings(project, case):
+    setting, model = INSTALLED_SETTINGS[case]
+    script = f"import model\ndef setup(): {setting}\ndef f(): return model.scale()\nsetup()\n"
     files = {"site-packages/model.py": model}
 
-    answer = project.run(f"{script}setup()", files)
-    assert answer.startswith("refused: the function call gives other numbers")
+    answer = project.run(f"{script}options = dict()", files)
+    assert answer.startswith("refused: the function call uses model")
     assert "setup=" in answer
     assert project.run(f"{script}options = dict(setup=setup)", files) == "3.0"
 
 
-@pytest.mark.parametrize(
-    "case", ["global", "function", "setter", "new item", "array", "attribute", "removed item"]
-)
-def test_a_changed_global_is_refused_although_no_compared_block_shows_it(project, case):
-    setting, model = INSTALLED_SETTINGS[case]
-    script = f"import model\n{setting}\ndef f(b): return model.scale() if b.max() > 1e9 else 1"
+def test_a_less_common_package_is_refused_though_it_is_imported_inside(project):
+    script, files = INSIDE.format("model") + "\n", {"site-packages/model.py": LEVEL}
 
-    answer = project.run(script, {"site-packages/model.py": model})
-    assert "may give other numbers" in answer
-    assert "There model." in answer
-
-
-LOOKS_LIKE_A_CACHE = pytest.mark.xfail(reason="a cache changes so too", raises=AssertionError)
-
-
-@pytest.mark.parametrize(
-    "case",
-    [
-        *("private attribute", "private dict", "number in a closure", "context variable"),
-        pytest.param("closure", marks=LOOKS_LIKE_A_CACHE),
-        pytest.param("removed from a private dict", marks=LOOKS_LIKE_A_CACHE),
-    ],
-)
-def test_a_hidden_setting_is_refused_although_no_compared_block_shows_it(project, case):
-    setting, model = HIDDEN_SETTINGS[case]
-    script = f"import model\n{setting}\ndef f(b): return model.scale() if b.max() > 1e9 else 1"
-
-    assert "There model." in project.run(script, {"site-packages/model.py": model})
-
-
-@pytest.mark.xfail(reason="Python cannot look into compiled code", raises=AssertionError)
-def test_a_setting_in_compiled_code_is_refused_although_no_compared_block_shows_it(project):
-    script = "import model\nmodel.set_scale(3)\ndef f(b): return model.scale() * (b.max() > 1e9)"
-
-    assert "other numbers" in project.run(script, {"site-packages/model.py": COMPILED_MODEL})
-
-
-def test_the_place_of_compiled_files_is_no_setting(project, tmp_path):
-    model = "_OWN = OWN = globals()\ndef scale(): return 2"
-    script = (
-        f"import sys\nsys.pycache_prefix = '{tmp_path}'\nimport model\nf = lambda: model.scale()"
-    )
-
-    assert project.run(script, {"site-packages/model.py": model}) == "2.0"
+    assert "setup=None" in project.run(f"{script}options = dict()", files)
+    assert project.run(f"{script}options = dict(setup=None)", files) == "1.0"
 
 
 COMMON_EDITS = {
@@ -316,47 +183,9 @@ def test_a_variable_that_a_package_reads_as_it_is_imported_is_refused_unless_sen
     script = "os.environ['SCALE'] = '3'\nimport model\ndef f(): return model.scale()\n"
     files = {"site-packages/model.py": model}
 
-    assert "There model.SCALE has another value" in project.run(script, files)
-    assert project.run(f"{script}options = dict(environment=['SCALE'])", files) == "3.0"
-
-
-def test_what_a_package_keeps_for_itself_is_no_setting(project):
-    files = {"site-packages/model.py": STATEFUL_MODEL}
-    script = "import model\ndef f(): return model.scale()\n"
-
-    assert project.run(script, files) == "2.0"
-    assert project.run(f"{script}model.scale()", files, seed="2") == "2.0"
-
-
-def test_the_order_of_a_packages_small_sets_is_no_setting(project):
-    picks = "".join(f"FIRST_{n} = next(iter(set(['north{n}', 'south{n}'])))\n" for n in range(100))
-    files = {"site-packages/model.py": picks + MODEL}
-
-    assert project.run("import model\ndef f(): return model.scale()\n", files) == "2.0"
-
-
-@pytest.mark.parametrize(
-    ("flag", "decorator", "load"),
-    [("initialized", "", "load"), ("_done", "", "_setup"), ("_done", "@functools.cache", "load")],
-)
-def test_a_package_that_has_started_up_here_does_so_on_the_nodes(project, flag, decorator, load):
-    model = LAZY_MODEL.format(flag=flag, decorator=decorator, load=load)
-    script = "import model\nmodel.scale()\ndef f(): return model.scale()"
-
-    assert project.run(script, {"site-packages/model.py": model}) == "2.0"
-
-
-def test_what_a_package_has_taken_from_its_own_dict_is_there_on_the_nodes(project):
-    model = """
-TO_LOAD, _loaded = {"k": 2}, []
-def scale():
-    if TO_LOAD:
-        _loaded.append(lambda k=TO_LOAD.pop("k"): k)
-    return _loaded[0]()
-"""
-    script = "import model\nmodel.scale()\ndef f(): return model.scale()"
-
-    assert project.run(script, {"site-packages/model.py": model}) == "2.0"
+    assert "it reads SCALE of your environment" in project.run(script, files)
+    script += "options = dict(setup=None, environment=['SCALE'])"
+    assert project.run(script, files) == "3.0"
 
 
 def test_the_options_of_xclim_reach_the_nodes(project):
@@ -382,48 +211,6 @@ def test_an_edited_constant_of_scipy_is_refused(project):
     script = "import scipy.constants\nscipy.constants.g = 3\ndef f(): return scipy.constants.g"
 
     assert "There scipy.constants.g has" in project.run(script, python=SCIENCE)
-
-
-def test_a_setting_in_compiled_code_refuses_the_function(project):
-    files = {"site-packages/model.py": COMPILED_MODEL}
-    outside, inside = map(
-        AFTER_SETTING.format, ["model.scale()", "model.set_scale(3) or model.scale()"]
-    )
-
-    assert "other numbers in a new process" in project.run(outside, files)
-    assert project.run(inside, files) == "3.0"
-
-
-@pytest.mark.parametrize(
-    "condition",
-    ["block.time.dt.year[0] == 2020", "(block.values.ravel()[:2] == FIRST).all()"],
-    ids=["labels", "values"],
-)
-def test_a_hidden_setting_that_counts_only_for_some_real_blocks_is_noticed(project, condition):
-    script = f"""
-import sys, gridshift, model
-FIRST = gridshift.source("synth://?years=2019..2020&grid=1x1").t2m.fillna(0).isel(time=[0, 1])
-FIRST = FIRST.compute(cluster=sys.argv[1]).values.ravel()
-model.set_scale(3)
-def f(block): return model.scale() if {condition} else 3
-"""
-    assert "gives other numbers" in project.run(script, {"site-packages/model.py": COMPILED_MODEL})
-
-
-@pytest.mark.parametrize(
-    "model",
-    [
-        "import random\ndef scale(): return random.random()",
-        "import random\n_own = random.Random(1)\ndef scale(): return _own.random()",
-        "import functools, random\nscale = functools.cache(lambda: random.random())",
-        "import os\ndef scale(): return os.getpid()",
-    ],
-    ids=["each call", "with a seed", "once", "process id"],
-)
-def test_a_function_whose_numbers_vary_is_not_refused(project, model):
-    script = "import model\nmodel.scale()\ndef f(): return model.scale()"
-
-    assert all(map(float, project.run(script, {"site-packages/model.py": model}).split()))
 
 
 def test_nodes_with_another_version_of_a_package_do_not_run_the_function(project):

@@ -50,7 +50,7 @@ def make(offset):
     return peak
 
 t2m = gridshift.source("synth://?years=2019..2020&grid=2x3")["t2m"].fillna(0)
-peak = gridshift.function(functools.partial(make(1), extra=7), version="1")
+peak = gridshift.function(functools.partial(make(1), extra=7), setup=None, version="1")
 table = xr.DataArray([1.0, 2.0], {"q": ["low", "high"]})
 request = t2m.resample(time="YS").reduce(peak, names={"north", "south", "up"}, table=table)
 try:
@@ -122,6 +122,7 @@ def times_mask(folder, **options):
     def masked(values, axis):
         return values.max(axis) * np.load(*glob.glob(os.path.join(folder, "*.npy")))
 
+    options["files"] = [*folder.glob("*.npy")]
     limited = gridshift.function(masked, memory="100MiB", dtype="float32", per_cell=True, **options)
     return synthetic().resample(time="YS").reduce(limited)
 
@@ -145,7 +146,7 @@ def read_by_netcdf4(path):
         return float(file["scale"][0])
 
 
-@pytest.mark.parametrize(
+WAYS_TO_READ = pytest.mark.parametrize(
     ("write", "read"),
     [
         (lambda scale, path: np.savetxt(path, scale), lambda path: np.loadtxt(path)),
@@ -153,6 +154,9 @@ def read_by_netcdf4(path):
     ],
     ids=["by Python", "by compiled code"],
 )
+
+
+@WAYS_TO_READ
 def test_a_corrected_file_is_another_request_under_one_version(write, read, cluster, tmp_path):
     def scaled(values, axis):
         with open(tmp_path / "calls", "a+") as log:
@@ -172,20 +176,30 @@ def test_a_corrected_file_is_another_request_under_one_version(write, read, clus
             lazy.to_zarr(dest, cluster=cluster.location)
 
 
-@pytest.mark.xfail(reason="only the trial's files count", raises=pytest.fail.Exception)
-def test_a_file_that_only_real_values_need_counts_under_one_version(cluster, tmp_path):
+@WAYS_TO_READ
+@pytest.mark.parametrize("listed", ["tables/scale", "tables"])
+def test_a_file_that_only_real_values_need_must_be_listed(write, read, listed, cluster, tmp_path):
     def scaled(values, axis):  # The trial's values are below 100.
-        factor = float((tmp_path / "scale").read_text()) if np.nanmax(values) > 200 else 1
-        return values.max(axis) * factor
+        return values.max(axis) * (read(path) if values.max() > 200 else 1)
 
-    def write(factor):
-        (tmp_path / "scale").write_text(factor)
-        lazy = synthetic().reduce(gridshift.function(scaled, version="1"), "time")
-        lazy.to_zarr(tmp_path / "out.zarr", cluster=cluster.location)
+    def run(dest, **options):
+        lazy = synthetic().reduce(gridshift.function(scaled, version="1", **options), "time")
+        return lazy.to_zarr(tmp_path / dest, cluster=cluster.location).t2m
 
-    write("1")
+    (path := tmp_path / "tables/scale").parent.mkdir()
+    write(xr.DataArray([2.0], name="scale"), path)
+    with pytest.raises(gridshift.FunctionFailed, match=r"tables/scale, and .*files="):
+        run("unlisted")
+    for _ in range(2):
+        assert run("out", files=[tmp_path / listed]).min() > 400
+    write(xr.DataArray([3.0], name="scale"), path)
     with pytest.raises(gridshift.DestinationInUse):
-        write("2")
+        run("out", files=[tmp_path / listed])
+
+
+def test_a_listed_file_must_exist(tmp_path):
+    with pytest.raises(gridshift.RequestRefused, match="this machine lacks"):
+        gridshift.function(np.max, files=tmp_path / "mistyped")
 
 
 def test_a_corrected_lazy_array_is_another_request_under_one_version(cluster, tmp_path):
@@ -209,7 +223,8 @@ def test_an_upgraded_package_is_another_request_under_one_version(tmp_path, monk
 
     def write(number):
         (site / "drought.py").write_text(f"LEVEL = {number}")
-        synthetic().reduce(gridshift.function(level, version="1"), "time").to_zarr(tmp_path / "out")
+        versioned = gridshift.function(level, version="1", setup=None)
+        synthetic().reduce(versioned, "time").to_zarr(tmp_path / "out")
 
     (site := tmp_path / "site-packages").mkdir()
     monkeypatch.syspath_prepend(site)

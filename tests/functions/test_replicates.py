@@ -61,6 +61,48 @@ def test_one_call_has_one_result_wherever_it_is_used():
     assert not ((drawn + 0) - drawn * 1).values.any()
 
 
+USES = {
+    "range": lambda own: (own, own[10:20]),
+    "two ranges": lambda own: (own[5:20], own[10:30]),
+    "list": lambda own: (own[:20], own[[12, 3]]),
+    "other chunks": lambda own: (own.chunk(cell=7), own.chunk(cell=20)),
+    "chunks and a later stage": lambda own: (own.chunk(cell=7), own * 1),
+    "below a reduction": lambda own: (own, own.expand_dims("n").max("n")[10:20]),
+    "below a map": lambda own: (own[:15], (own + 0)[10:20]),
+}
+
+
+def labelled():
+    return gridshift.source(X.assign_coords(cell=range(50)))
+
+
+def assert_agree(first, second):
+    tree = gridshift.DataTree.from_dict({"first": first, "second": second}).compute()
+    xr.testing.assert_equal(*xr.align(tree["first"].x, tree["second"].x))
+
+
+@pytest.mark.parametrize("use", USES)
+def test_selections_of_one_result_agree(use):
+    draw = gridshift.function(drawing("unseeded"), memory="200MB", dtype="f8", per_cell=True)
+    assert_agree(*USES[use](labelled().reduce(draw, "time")))
+
+
+def test_selections_of_two_outputs_of_one_call_agree():
+    def twice(_):
+        return (np.random.default_rng().random(),) * 2
+
+    cores = {"input_core_dims": [["time"]], "output_core_dims": [[], []]}
+    first, second = gridshift.apply_ufunc(twice, labelled(), vectorize=True, **cores)
+    assert_agree(first[5:20], second[10:30])
+
+
+def test_two_selections_of_a_result_read_only_their_input():
+    peaks = gridshift.source("synth://?years=2001..2010&grid=2x2").t2m.reduce(np.max, "lat")
+    years = {year: peaks.sel(time=year) for year in ("2002", "2009")}
+    (scan,) = gridshift.DataTree.from_dict(years).plan().stages[0]["scans"]
+    assert scan["input_chunks"] == 2 * 8760
+
+
 def test_a_generator_that_the_function_only_holds_is_left_alone():
     held = np.random.default_rng(1)
     gridshift.source(X).reduce(lambda values, axis, model: values.max(axis), "time", model=[held])

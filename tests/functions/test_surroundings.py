@@ -1,6 +1,7 @@
 """What a function takes from around it: the environment, warnings, and the other cells."""
 
 import base64
+import functools
 import os
 import subprocess
 import warnings
@@ -11,7 +12,7 @@ import pytest
 import xarray as xr
 
 import gridshift
-from gridshift.udf import comparison, trial
+from gridshift.udf import trial
 from gridshift.udf.edits import editable_places
 from support.data.archives import weather
 
@@ -134,55 +135,44 @@ def test_apply_ufunc_cuts_a_large_array_only_if_that_is_known_to_be_right():
     ],
 )
 @pytest.mark.parametrize("options", [{}, NO_TRIAL])
-def test_a_reduction_that_uses_other_cells_is_refused(func, options):
-    with pytest.raises(gridshift.RequestRefused, match="values of other cells"):
-        gridshift.source(T2M).reduce(gridshift.function(func, **options), "time")
-
-
-@pytest.mark.parametrize("cells", [8, 200])
-def test_a_reduction_that_uses_other_cells_only_for_its_real_input_fails(cells):
-    def peak(values, axis):
-        peaks = values.max(axis)
-        return np.where(np.isnan(peaks), np.nanmean(peaks), peaks)
-
-    x = xr.DataArray(np.random.default_rng(0).random((9, cells, cells)), dims=["time", "y", "x"])
-    lazy = gridshift.source(x.where(x > 0.01)).chunk(-1).reduce(peak, "time")
-    with pytest.raises(gridshift.FunctionFailed, match="values of other cells"):
-        lazy.compute()
+def test_a_reduction_that_uses_other_cells_has_xarrays_values(func, options, cluster):
+    lazy = gridshift.source(T2M).chunk(lat=2, lon=3)
+    lazy = lazy.reduce(gridshift.function(func, **options), "time").isel(lat=slice(3, 5))
+    expected = T2M.reduce(func, "time").isel(lat=slice(3, 5))
+    np.testing.assert_allclose(lazy.compute(cluster=cluster.location), expected, rtol=1e-6)
 
 
 @pytest.mark.parametrize(
-    "rare",
+    "reduced",
     [
-        np.nan,
-        pytest.param(
-            1e9,
-            marks=pytest.mark.xfail(reason="no checked part has it", raises=pytest.fail.Exception),
-        ),
+        lambda x, func: x.reduce(func, "time"),
+        lambda x, func: x.reduce(func, "lat"),
+        lambda x, func: x.resample(time="MS").reduce(func),
+        lambda x, func: x.groupby("time.month").reduce(func),
     ],
 )
-def test_a_reduction_that_uses_other_cells_only_for_one_of_its_own_fails(rare):
+def test_a_reduction_may_use_other_cells_only_for_a_rare_value(reduced, cluster):
     def peak(values, axis):
         peaks = values.max(axis)
-        return np.where(peaks < 1e6, peaks, np.nanmean(peaks))
+        return np.where(peaks < 1e6, peaks, np.median(peaks))
 
-    x = xr.DataArray(np.random.default_rng(0).random((9, 200, 200)), dims=["time", "y", "x"])
-    x[:, 190, 190] = rare
-    with pytest.raises(gridshift.FunctionFailed, match="values of other cells"):
-        gridshift.source(x).chunk(-1).reduce(peak, "time").compute()
+    x = weather(800, (40, 40)).t2m.fillna(280)  # It has more elements than a block may have.
+    x[700, 35, 35] = 1e9
+    found = reduced(gridshift.source(x).chunk(lat=10, lon=10), peak)
+    np.testing.assert_array_equal(found.compute(cluster=cluster.location), reduced(x, peak))
 
 
-@pytest.mark.parametrize(
-    "func",
-    [
-        lambda values, axis: (values - values.mean(axis, keepdims=True)).sum(axis),
-        lambda values, axis: (values.round(1) >= values.round(1).mean(axis)).sum(axis),
-        lambda values, axis: np.random.default_rng().permutation(values)[0],
-        lambda values, axis: np.squeeze(values[:1], axis),
-    ],
-)
-def test_rounding_and_chance_are_not_taken_for_other_cells(func):
-    assert gridshift.source(T2M).reduce(func, "time").compute().shape == T2M.shape[1:]
+def test_reduce_cuts_a_large_array_only_if_that_is_known_to_be_right():
+    def max(values, axis):
+        return values.max(axis)
+
+    large = gridshift.source("synth://?years=2019..2020&grid=100x100").t2m.resample(time="YS")
+    for func, keywords in ((max, {}), (np.sum, {"where": np.ones((100, 100), bool)})):
+        with pytest.raises(gridshift.RequestRefused, match="per_cell=True"):
+            large.reduce(func, **keywords)
+    of_numpy = (np.nanmax, np.add.reduce, functools.partial(np.percentile, q=90))
+    for func in (gridshift.function(max, per_cell=True), *of_numpy):
+        assert large.reduce(gridshift.function(func, **NO_TRIAL)).plan().sub_shuffles > 1
 
 
 @pytest.mark.parametrize("is_global", [False, True])
@@ -215,16 +205,6 @@ def test_generators_that_a_function_derives_give_each_block_its_own_numbers(kind
     assert np.unique(spread).size == spread.size
 
 
-def test_a_function_of_a_huge_source_is_compared_on_real_values(monkeypatch):
-    compared = []
-    monkeypatch.setattr("gridshift.udf.packages.unfamiliar", lambda _: ["yaml"])
-    monkeypatch.setattr("gridshift.udf.comparison.blocks", lambda _, real: compared.append(real))
-    gridshift.source("synth://?years=2001..2010&grid=300x600").t2m.reduce(np.max, "time")
-    [([values], _)] = compared
-    assert len(values) == 87648
-    assert 200 < np.nanmean(values) < 330
-
-
 def test_a_trials_process_keeps_its_id_until_its_group_is_killed(monkeypatch):
     was_taken, kill_group = [], os.killpg
 
@@ -233,8 +213,6 @@ def test_a_trials_process_keeps_its_id_until_its_group_is_killed(monkeypatch):
         kill_group(group, number)
 
     monkeypatch.setattr(os, "killpg", note_and_kill)
-    monkeypatch.setattr(trial, "observe", lambda: {})
-    assert comparison._observe_in_fork((), 600) == {}
     with pytest.raises(subprocess.CalledProcessError):
         trial.in_new_process("no_such_task", (), 600, "PATH")
-    assert was_taken == [True, True]
+    assert was_taken == [True]

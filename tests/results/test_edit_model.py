@@ -73,6 +73,7 @@ class Model:
 
     def write(self, data, **how):
         lazy = gridshift.source(self.saved(data)) if isinstance(data, xr.Dataset) else data
+        how["same_units"] = True  # Corrections have no units, nor have some variables.
         # Only nodes that the call starts know the bucket's server.
         lazy.to_zarr(self.dest, cluster=None if self.s3 else self.cluster.location, **how)
 

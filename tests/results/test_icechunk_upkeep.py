@@ -54,7 +54,9 @@ def add_title(dest):
 
 def correct_january(dest):
     january = gs.source(dest).isel(time=[0])
-    january.assign(t2m=january.t2m.clip(0, 1)).to_zarr(dest, region="auto", threads=1)
+    january.assign(t2m=january.t2m.clip(0, 1)).to_zarr(
+        dest, region="auto", same_units=True, threads=1
+    )
 
 
 @pytest.mark.parametrize("theirs", [add_mask, add_title])
@@ -336,7 +338,7 @@ def test_the_next_write_frees_the_spare_links_of_an_edit_that_is_old(source, des
     first = set(files(spare := dest / "__gridshift/copy"))
     for link in first:
         assert link.stat().st_nlink == 2
-    (gs.source(dest) + 1).to_zarr(dest, region="auto", threads=1)
+    (gs.source(dest) + 1).to_zarr(dest, region="auto", same_units=True, threads=1)
     assert set() < first < set(files(spare))
     for link in first:
         os.utime(link, (1, 1))

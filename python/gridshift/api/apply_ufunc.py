@@ -14,14 +14,12 @@ from numpy.typing import DTypeLike
 
 from gridshift.api import user_functions
 from gridshift.api.dataset import DataArray, Dataset
+from gridshift.api.units import QUANTITY, without
 from gridshift.api.variable import Variable
 from gridshift.errors import RequestRefused
 from gridshift.udf import adapters
 from gridshift.udf.function import Function, function, stored_type
 from gridshift.udf.trial import Sample, Trial
-
-_MAX_WHOLE_ELEMENTS = 1 << 24
-"""The most elements of each argument that a function is given whole."""
 
 
 def apply_ufunc(
@@ -205,12 +203,12 @@ class _Call:
         if made := set(self._loop_dims).intersection(sum(self._signature.outputs, ())):
             raise RequestRefused(f"{made} must be in input_core_dims, to be in output_core_dims")
         elements = math.prod(self._sizes.values())
-        if self._loop_dims and not self._cut_dims and elements > _MAX_WHOLE_ELEMENTS:
-            raise RequestRefused(
-                f"xarray would give {self._signature.udf.name} whole arrays, and these are too "
-                f"large for that, with {elements:,} elements\n"
-                f'  Pass dask="parallelized" if it treats each cell of {self._loop_dims} by itself.'
-                " Name the dimensions along which it works in input_core_dims."
+        if self._loop_dims and not self._cut_dims:
+            user_functions.check_can_be_whole(
+                self._signature.udf,
+                elements,
+                f'Pass dask="parallelized" if it treats each cell of {self._loop_dims} by itself.'
+                " Name the dimensions along which it works in input_core_dims.",
             )
         arrays = [xr.DataArray(array) for array in self._arrays]
         try:
@@ -284,16 +282,15 @@ class _Call:
             outputs,
             over=over,
             whole=sorted(whole),
-            code=user_functions.code(udf, adapter, list(lazy), sample, tried),
+            code=user_functions.code(udf, adapter, list(lazy), tried),
         )
         return (
             variables if signature.keeps_attrs else [*map(Variable.without_attributes, variables)]
         )
 
     def _sample(self) -> Sample:
-        extents = {dim: self._sizes[dim] for dim in self._cut_dims}
         dtypes = [array.dtype.name for array in self._lazy]
-        return Sample(dtypes, self._sizes | dict.fromkeys(extents, 1), extents)
+        return Sample(dtypes, self._sizes | dict.fromkeys(self._cut_dims, 1))
 
     def _results_of(
         self, tried: Trial | None, new: Mapping[int, Sequence[str]], sizes: Mapping[str, int]
@@ -318,12 +315,11 @@ class _Call:
 
         first = next(own for own in self._args if hasattr(own, "dims"))
         attributes = first.attrs if self._signature.keeps_attrs else {}
-        is_inherited = self._signature.keeps_attrs and first is self._lazy[0]
         return {
             "name": getattr(first, "name", None) or self._variables[0].name,
             "dtype": stored_type(dtype, self._signature.udf.name),
             "new_dims": [user_functions.new_dimension(dim, sizes[dim], labels(dim)) for dim in new],
-            "attributes": None if is_inherited else user_functions.plain_attributes(attributes),
+            "attributes": user_functions.plain_attributes(without(QUANTITY, attributes)),
         }
 
     def _adapter(

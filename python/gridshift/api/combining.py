@@ -13,7 +13,7 @@ from gridshift.api.alignment import align, for_arithmetic, templates_of, with_co
 from gridshift.api.operands import holding
 from gridshift.api.reindex import with_attributes_of
 from gridshift.api.stack import Stacking
-from gridshift.api.units import are_different, mix_scales
+from gridshift.api.units import UNITS, have_same_units, without
 from gridshift.api.user_functions import plain_attributes
 from gridshift.api.variable import Variable, concatenated
 from gridshift.errors import RequestRefused
@@ -32,20 +32,16 @@ class Combining(Stacking):
         if hasattr(type(other), "data_vars") and self._in_xarray is xr.DataArray:
             raise RequestRefused("a DataArray cannot be combined with a Dataset\n  Use to_dataset.")
         ours, theirs = with_common_labels([self, other], "outer")
-        like = self._templates_by_name()
-        for name, template in like.items():
-            (beside,) = templates_of([other])
-            beside = beside.get(name) if isinstance(beside, xr.Dataset) else beside
-            each = [template.attrs, getattr(beside, "attrs", {})]
-            units = [str(own["units"]) for own in each if "units" in own]
-            if mix_scales(units) or are_different(units):
-                raise RequestRefused(
-                    f"the parts have different units: {' and '.join(map(repr, units))}\n"
-                    "  Convert them, and give them the same with assign_attrs."
-                )
-        combined: Self = ours.fillna(theirs)._changed(
-            lambda name, filled: with_attributes_of(filled, ours._variables[name], like[name].attrs)
-        )
+        like, (beside,) = self._templates_by_name(), templates_of([other])
+
+        def described(name: str, filled: Variable) -> Variable:
+            attributes = like[name].attrs
+            filler = beside.get(name) if isinstance(beside, xr.Dataset) else beside
+            if have_same_units([attributes, getattr(filler, "attrs", attributes)]):
+                return with_attributes_of(filled, ours._variables[name], attributes)
+            return filled.with_quantity(None, plain_attributes(without(UNITS, attributes)))
+
+        combined: Self = ours.fillna(theirs)._changed(described)
         return combined
 
     def broadcast_like(self, other: Any) -> Self:

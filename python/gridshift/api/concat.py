@@ -27,6 +27,7 @@ from gridshift.api.reindex import (
 from gridshift.api.request import Request
 from gridshift.api.schema import with_room_for_nan
 from gridshift.api.undecoded import coding_in
+from gridshift.api.units import UNITS, have_same_units, without
 from gridshift.api.user_functions import plain_attributes
 from gridshift.api.variable import Variable, in_one_source
 from gridshift.errors import RequestRefused
@@ -230,24 +231,12 @@ class _Joiner:
         joined = with_gaps(each, self._dim, fill_values([name], self._fill_value).get(name), dtype)
         keeps_attributes = joined.node.op == "concat" and 0 in variables and variables[0].source
         joined = joined.transposed([*map(str, expected.dims)])
-        attributes = self._with_true_units(expected.attrs, arrays)
+        attributes, is_stack = expected.attrs, any(self._dim not in own.dims for own in arrays)
+        if "units" in attributes and not have_same_units([own.attrs for own in arrays], is_stack):
+            attributes = without(UNITS, attributes)
         if keeps_attributes and plain_attributes(attributes) == plain_attributes(arrays[0].attrs):
             return joined
         return with_more_attributes(joined.without_attributes(), plain_attributes(attributes))
-
-    def _with_true_units(
-        self, attributes: Mapping[str, Any], arrays: Sequence[xr.DataArray]
-    ) -> Mapping[str, Any]:
-        """xarray gives all parts the units of the first, whatever theirs are."""
-        units = {str(array.attrs["units"]) for array in arrays if "units" in array.attrs}
-        if len(units) < 2 or "units" not in attributes:
-            return attributes
-        if all(self._dim in array.dims for array in arrays):
-            raise RequestRefused(
-                f"the parts have different units: {' and '.join(map(repr, sorted(units)))}\n"
-                "  Convert them, and give them the same with assign_attrs."
-            )
-        return {key: value for key, value in attributes.items() if key != "units"}
 
     def _stretch(self, place: int, variable: Variable | None) -> tuple[Variable | None, int]:
         """The `variable` of the part at this `place`, if that has it, and the part's length."""

@@ -144,7 +144,8 @@ class Lazy(
 
         The chunks are those that `chunk` has set, and are whole along all other dimensions.
         `template`, an xarray object or a lazy one, has the shape, the labels and the attributes of
-        the result. Without it, `func` is first called here on an empty block.
+        the result. Without it, `func` is first called here on an empty block. The result has
+        `units` only if `func` sets them.
         """
         call = MapBlocks(func, [self._meeting(*args), *args], kwargs or {}, template)
         if isinstance(call.template, xr.Dataset):

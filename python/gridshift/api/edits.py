@@ -19,7 +19,6 @@ from gridshift import stores
 from gridshift.api.lazy_files import place_holding
 from gridshift.api.logical_plan import with_all_inputs
 from gridshift.api.origins import origin_of
-from gridshift.edit.conversions import Arithmetic
 from gridshift.edit.history import finished_here
 from gridshift.edit.meaning import CHECKED_ELSEWHERE
 from gridshift.edit.opened import Opened
@@ -145,8 +144,6 @@ def _new_data(
     scanned = (node.fields["variables"] for node in nodes if node.op == "scan")
     changes_input = reads_target and not requested.isdisjoint(itertools.chain(*scanned))
     reads_others = inside != sources
-    history = target.history()
-    arithmetic = {name: Arithmetic.behind(own.node, history) for name, own in lazy._written.items()}
     return NewData(
         lazy._source + plan,
         requested,
@@ -155,7 +152,6 @@ def _new_data(
         reads_target,
         changes_input,
         reads_others,
-        arithmetic,
         known_edits,
     )
 

@@ -119,8 +119,8 @@ class Groupable(Relabelling, Reductions):
     ) -> Self:
         """Reduces `dim` with `func(values, axis=..., **kwargs)`, which runs at the nodes.
 
-        It gets NumPy arrays that are whole along `dim`, and may have any part of the others.
-        `gridshift.function` sets limits on its memory and time.
+        It gets whole NumPy arrays, which only small ones can be. NumPy's own reductions, and
+        `gridshift.function(func, per_cell=True)`, may get any part of the other dimensions.
         """
         how = user_functions.reduction(func, kwargs, keep_attrs, passes_axis=dim not in (None, ...))
         return cast(Self, self._reduce(how, dim))

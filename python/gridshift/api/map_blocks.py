@@ -15,6 +15,7 @@ from gridshift.api import user_functions
 from gridshift.api.blocks import with_xarrays_chunks
 from gridshift.api.computation import Computation
 from gridshift.api.operands import holding
+from gridshift.api.units import QUANTITY, UNITS, without
 from gridshift.api.variable import Variable
 from gridshift.errors import RequestRefused
 from gridshift.udf import adapters
@@ -185,16 +186,22 @@ class MapBlocks:
         )
         sample, tried = self._sample(kept), None
         if self._udf.memory_bytes is None or self._udf.dtype is None:
-            tried = self._udf.try_on_sample(adapter, sample)
+            tried = self._udf.try_on_sample(functools.partial(adapter, units=None), sample)
+        stated = dict(zip(names, tried.stated if tried else (), strict=False))
+        units = {name: own["units"] for name, own in stated.items() if "units" in own}
+        adapter = functools.partial(adapter, units=units)
         dtypes = [stored_type(own, self._udf.name) for own in self._types(arrays.values(), tried)]
         if self._udf.dtype is None:
             adapter = functools.partial(adapters.unrounded, adapter=adapter, dtypes=dtypes)
         return user_functions.call(
             with_xarrays_chunks([variable for variable, _ in self._lazy], over),
-            [self._output(name, dtype, kept) for name, dtype in zip(names, dtypes, strict=True)],
+            [
+                self._output(name, dtype, kept, stated.get(name, {}))
+                for name, dtype in zip(names, dtypes, strict=True)
+            ],
             over=over,
             needs_exact_blocks=True,
-            code=user_functions.code(self._udf, adapter, self._lazy, sample, tried),
+            code=user_functions.code(self._udf, adapter, self._lazy, tried),
         )
 
     def _sample(self, kept: frozenset[Hashable]) -> Sample:
@@ -202,8 +209,7 @@ class MapBlocks:
             str(dim): 1 if dim in kept and not self._is_time(dim) else size
             for dim, size in self._sizes.items()
         }
-        extents = {str(dim): size for dim, size in self._sizes.items() if dim in kept}
-        return Sample([array.dtype.name for _, array in self._lazy], sizes, extents)
+        return Sample([array.dtype.name for _, array in self._lazy], sizes)
 
     def _types(self, templates: Iterable[xr.DataArray], tried: Trial | None) -> list[Any]:
         """The results' types. As in xarray, a template's type does not narrow what is returned."""
@@ -218,9 +224,11 @@ class MapBlocks:
         return hasattr(self._indexes.get(dim), "year")
 
     def _output(
-        self, name: str | None, dtype: str, kept: frozenset[Hashable]
+        self, name: str | None, dtype: str, kept: frozenset[Hashable], stated: Mapping[str, str]
     ) -> tuple[dict[str, Any], list[str]]:
+        """A template gives no units, and no names to a quantity that the function has `stated`."""
         array = _arrays_of(self.template)[name]
+        attributes = without(QUANTITY if "units" in stated else UNITS, array.attrs) | {**stated}
         new_dims = [
             user_functions.new_dimension(
                 str(dim), size, array[dim] if dim in array.indexes else None
@@ -232,7 +240,7 @@ class MapBlocks:
             "name": name or array.name or self._lazy[0][0].name,
             "dtype": dtype,
             "new_dims": new_dims,
-            "attributes": user_functions.plain_attributes(array.attrs),
+            "attributes": user_functions.plain_attributes(attributes),
         }
         return output, list(map(str, array.dims))
 

@@ -247,10 +247,10 @@ class Regions(Generic[LazyT]):
             result = sparse.off_its_grid(result, grid_variables(self._array))
             attributes = (template[path] if isinstance(template, xr.Dataset) else template).attrs
             described = {"cell_methods": f"{attributes.get('cell_methods', '')} {method}".strip()}
+            if name == "var" or (name == "sum" and self._has_weights):  # It has other units.
+                return result.with_quantity(None, described)
             if statistic != "var":
                 return result.relabel({"attributes": described})
-            if name == "var":
-                return result.with_quantity(None, described)
             return call("sqrt", [result]).with_quantity(variable, described)
 
         return self._array._changed(reduced)._with_coordinates(self._coordinates)

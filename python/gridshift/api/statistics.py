@@ -128,8 +128,8 @@ class Weighted(Generic[LazyT]):
     def sum(
         self, dim: Dims = None, *, skipna: bool | None = None, keep_attrs: bool | None = None
     ) -> LazyT:
-        """The sum of each valid value times its weight."""
-        return self._reduce(weighted_sum, dim, skipna, not is_false(keep_attrs))
+        """The sum of each valid value times its weight. As any product, it has no `units`."""
+        return self._reduce(weighted_sum, dim, skipna, False)
 
     def var(self, dim: Dims = None, *, skipna: bool | None = None) -> LazyT:
         """The weighted variance of the valid values."""

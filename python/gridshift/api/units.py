@@ -1,24 +1,36 @@
-"""Compares units as the engine does."""
+"""Compares the units of labels as the engine does, and finds those of joined values."""
 
 from __future__ import annotations
 
 import re
-from collections.abc import Collection
+from collections.abc import Collection, Mapping, Sequence
+from typing import Any
 
 from gridshift import engine
+from gridshift.errors import RequestRefused
 
-_SCALED = re.compile(
-    r"%|percent|‰|pp[mbt]v?|[mu]?g ?(/ ?kg|kg(\*\*|\^)?-1)|0\.0*1|1\.?0*e-0*[1-9]\d*"
-)
-"""The usual units of a fraction that is not counted in wholes."""
+UNITS = frozenset({"units", "units_metadata"})
+QUANTITY = UNITS | {"long_name", "standard_name"}
+"""The attributes that say what values measure. A step that may change that drops them."""
 
 
-def mix_scales(units: Collection[str]) -> bool:
-    """Whether values are fractions in some `units`, and percent or the like in others.
+def without(keys: Collection[str], attributes: Mapping[Any, Any]) -> dict[Any, Any]:
+    return {key: value for key, value in attributes.items() if key not in keys}
 
-    Among labels `1` stands for no unit, so `are_different` passes it.
+
+def have_same_units(parts: Sequence[Mapping[Any, Any]], may_differ: bool = False) -> bool:
+    """Whether the attributes of all `parts` state the same units, which their join may then have.
+
+    xarray gives a join the units of the first part, whatever the others are in. Parts that state
+    different units are refused, unless they `may_differ`.
     """
-    return "1" in units and any(_SCALED.fullmatch(own.strip().lower()) for own in units)
+    units = {str(attributes.get("units", "")) for attributes in parts}
+    if len(stated := sorted(units - {""})) > 1 and not may_differ:
+        raise RequestRefused(
+            f"the parts have different units: {' and '.join(map(repr, stated))}\n"
+            "  Convert them, and give them the same with assign_attrs."
+        )
+    return len(units) == 1
 
 
 def are_different(units: Collection[str]) -> bool:

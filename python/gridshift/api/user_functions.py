@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import functools
 import json
+import math
 import re
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
@@ -13,16 +14,20 @@ import numpy as np
 import xarray as xr
 
 from gridshift.api.computation import template_of
-from gridshift.api.function_input import read_block
 from gridshift.api.logical_plan import Node
 from gridshift.api.reductions import is_false
+from gridshift.api.units import QUANTITY, without
 from gridshift.api.variable import Aggregate, Variable, in_one_source
 from gridshift.errors import RequestRefused
-from gridshift.udf import adapters, cells
+from gridshift.udf import adapters
 from gridshift.udf.function import Function, function, stored_type
-from gridshift.udf.straight_line import TriedCode
 from gridshift.udf.trial import Sample, Trial
 
+_KEEP_UNITS = "amax amin average max mean median min percentile ptp quantile std sum"
+_CHANGE_UNITS = "all any argmax argmin count_nonzero norm prod trapezoid trapz var"
+"""With `_KEEP_UNITS`, NumPy's reductions. Most have a twin such as `nanmax` too."""
+_MAX_WHOLE_ELEMENTS = 1 << 24
+"""The most elements of each argument that a function is given whole."""
 _MAX_SAMPLE_GROUP = 100
 _MAX_SENT_LABELS = 25_000
 """Longer coordinates are not sent just for messages, unless they are dates, which compress well."""
@@ -56,50 +61,65 @@ def _reduced(
     sizes, over = dict(zip(variable.dims, template.shape, strict=True)), list(fields["over"])
     if not set(over) <= set(sizes):
         raise RequestRefused(f"cannot reduce over {over}: the array has {template.dims}")
-    axes = tuple(list(sizes).index(dim) for dim in over)
+    axes, of_numpy = tuple(list(sizes).index(dim) for dim in over), _numpy_name(udf.func, kwargs)
+    whole = [dim for dim in sizes if dim not in over and not (udf.per_cell or of_numpy)]
+    if any(sizes[dim] > 1 for dim in whole):
+        advice = f"Pass gridshift.function(func, per_cell=True) if it treats each cell of {whole}"
+        check_can_be_whole(udf, math.prod(sizes.values()), f"{advice} by itself.")
     if passes_axis:
         kwargs = {"axis": axes if axes[1:] else axes[0], **kwargs}
     adapter = functools.partial(
         adapters.reduce, func=udf.func, kwargs=kwargs, dims=list(sizes), over=over
     )
     dtype, tried = udf.dtype, None
-    lengths = {dim: size if dim in over else 1 for dim, size in sizes.items()}
-    extents = {dim: size for dim, size in sizes.items() if dim not in over}
-    cell_dims = [dim for dim, size in extents.items() if size > 1 and not udf.per_cell]
+    lengths = {dim: size if dim in (*over, *whole) else 1 for dim, size in sizes.items()}
     if grouping := fields["grouping"]:
-        extents[grouping["dim"]] = sizes[grouping["dim"]]
         lengths[grouping["dim"]] = min(sizes[grouping["dim"]], _MAX_SAMPLE_GROUP)
-    sample = Sample([template.dtype.name], lengths, extents)
     if dtype is None or udf.memory_bytes is None:
-        tried = udf.try_on_sample(adapter, sample, cell_dims)
-    elif cell_dims:
-        tried = udf.probe(adapter, sample, cell_dims)
-    if mixed_dims := tried and tried.mixed_dims:
-        raise RequestRefused(
-            f"the result of {udf.name} for a cell depends on the values of other cells along "
-            f"{mixed_dims}, of which reduce may give it any part\n"
-            "  Use apply_ufunc or map_blocks, which give it whole arrays."
-        )
+        tried = udf.try_on_sample(adapter, Sample([template.dtype.name], lengths))
     if dtype is None:
         dtype = tried.results[0][0] if tried and tried.results else np.float64
         dtypes = [stored_type(dtype, udf.name)]
         adapter = functools.partial(adapters.unrounded, adapter=adapter, dtypes=dtypes)
-    if cell_dims:
-        adapter = functools.partial(cells.checked, adapter=adapter, over=over, calls=[0, 0, 0])
     output: dict[str, Any] = {"name": variable.name, "dtype": stored_type(dtype, udf.name)}
-    planned = code(udf, adapter, [(variable, template)], sample, tried)
+    if of_numpy not in _KEEP_UNITS.split():
+        output["attributes"] = plain_attributes(without(QUANTITY, template.attrs))
+    planned = code(udf, adapter, [(variable, template)], tried)
     udf.end_call()
-    call = {"over": over, "grouping": fields["grouping"], "code": planned}
+    call = {"over": over, "whole": whole or None, "grouping": grouping, "code": planned}
     node = Node("function", {**call, "outputs": [output]}, mean.node.inputs)
     reduced = replace(mean, node=node, is_boolean=output["dtype"] == "bool")
     return reduced.relabel({"reorder": mean.dims}) if grouping else reduced
+
+
+def _numpy_name(func: Any, kwargs: Mapping[str, Any]) -> str | None:
+    """The name of `func` without "nan", if it is NumPy's and reduces each cell by itself."""
+    if isinstance(func, functools.partial) and not func.args:
+        return _numpy_name(func.func, {**func.keywords, **kwargs})
+    name = str(getattr(func, "__name__", None))
+    is_of_ufunc = name == "reduce" and isinstance(getattr(func, "__self__", None), np.ufunc)
+    is_listed = name.removeprefix("nan") in f"{_KEEP_UNITS} {_CHANGE_UNITS}".split()
+    modules = (np, np.ma, np.linalg) if is_listed else ()
+    if not (is_of_ufunc or any(getattr(module, name, None) is func for module in modules)):
+        return None
+    # An array among the keywords may have a value for each cell.
+    is_alike = all(np.ndim(value) <= (key == "weights") for key, value in kwargs.items())
+    return name.removeprefix("nan") if is_alike else None
+
+
+def check_can_be_whole(udf: Function, elements: int, advice: str) -> None:
+    """Refuses arguments with so many `elements` that `udf` cannot get them in one call."""
+    if elements > _MAX_WHOLE_ELEMENTS:
+        raise RequestRefused(
+            f"xarray would give {udf.name} whole arrays, and these are too large for that, with "
+            f"{elements:,} elements\n  {advice}"
+        )
 
 
 def code(
     udf: Function,
     adapter: Any,
     arguments: Sequence[tuple[Variable, xr.DataArray]],
-    sample: Sample,
     tried: Trial | None,
 ) -> dict[str, Any]:
     """The plan's `code` for `adapter`, which holds `udf`. Each argument has its template."""
@@ -110,9 +130,7 @@ def code(
             if index is not None and (index.dtype.kind == "M" or len(index) <= _MAX_SENT_LABELS):
                 values = np.asarray(index)
                 labels[dim] = values.astype(str) if values.dtype.hasobject else values
-    variables = [variable for variable, _ in arguments]
-    planned = udf.code(adapter, labels, sample, tried, lambda: read_block(variables, sample))
-    return TriedCode(planned, sample) if tried else planned
+    return udf.code(adapter, labels, tried)
 
 
 def call(

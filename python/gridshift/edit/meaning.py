@@ -1,20 +1,22 @@
 """Whether an array of the new data means the same as the store's array of that name.
 
 An attribute that both have must be equal, unless it is known to say nothing about the values. One
-that only either has contradicts nothing: arithmetic, for one, drops them all (journal 2311).
+that only either has contradicts nothing (journal 2311). But both must state their `units`, which
+any step that may change them drops (journal 3880).
 """
 
 from __future__ import annotations
 
 import math
 import re
-from collections.abc import Hashable, Iterator, Mapping
+from collections.abc import Collection, Hashable, Iterator, Mapping
 from typing import Any
 
 import xarray as xr
 
 from gridshift.edit.coding import CODING_KEYS, are_equal, comparable
-from gridshift.edit.links import LINKS
+from gridshift.edit.links import LABELS, LINKS, all_linked
+from gridshift.edit.opened import Opened
 from gridshift.errors import RequestRefused
 
 CHECKED_ELSEWHERE = {*CODING_KEYS, *LINKS, "ancillary_variables", "coordinates"} - {"units"}
@@ -60,6 +62,39 @@ def check_attributes(name: str, new: xr.Variable, old: xr.Variable) -> None:
                 "  Write it under another name or to another store. If both mean the same, give it "
                 "the store's with assign_attrs."
             )
+
+
+def check_units_are_stated(
+    names: Collection[str],
+    region: Mapping[Hashable, slice],
+    new: Opened,
+    old: Opened,
+    is_computed: bool,
+) -> None:
+    """Refuses to write the variables `names` unless both sides say what their numbers measure.
+
+    Booleans and text measure nothing, and bounds have the units of their coordinate. A variable
+    that lacks a dimension of which the `region` is only a part, as a mask lacks time, may also keep
+    its values. That shows only once `new` `is_computed`.
+    """
+    sizes = old.stored.sizes
+    in_part = {dim for dim in sizes.keys() & region if region[dim] != slice(0, sizes[dim])}
+    for name in sorted({*names} - all_linked(old.stored, LABELS)):
+        kinds = {side.decoded[name].dtype.kind for side in (new, old)}
+        ours, theirs = (str(side.stored[name].attrs.get("units", "")) for side in (new, old))
+        if (ours and theirs) or kinds == {"b"} or kinds.isdisjoint("biuf"):
+            continue
+        pair = new.decoded.variables[name], old.decoded.variables[name]
+        is_stored = all(region[dim].stop <= sizes[dim] for dim in pair[0].dims)
+        is_static = is_stored and not in_part.issubset(pair[0].dims)
+        if is_static and (not is_computed or has_same_values(*pair, region)):
+            continue
+        stated = [f"is in {units!r}" if units else "has no units" for units in (ours, theirs)]
+        raise RequestRefused(
+            f"{name} {stated[0]}, and in the store it {stated[1]}, so the two may not fit. "
+            "Nothing was written\n  If they are in the same units, pass same_units=True. "
+            "Arithmetic and functions drop units, and assign_attrs(units=...) states them."
+        )
 
 
 def _angle(units: object) -> str:

@@ -66,13 +66,13 @@ class Opened:
     def coding(self, name: str) -> Coding:
         return Coding.of(name, self.decoded, self.stored)
 
-    def sample(self, name: str, is_first: bool = False) -> np.ndarray:
-        """The last or the first numbers of the array `name`, which are all of a small one."""
+    def sample(self, name: str) -> np.ndarray:
+        """The last numbers of the array `name`, which are all of a small one."""
         variable = self.stored.variables[name]
         for dim in variable.dims:
             if variable.size > _MAX_SAMPLE_ELEMENTS:
                 kept = max(1, variable.sizes[dim] * _MAX_SAMPLE_ELEMENTS // variable.size)
-                variable = variable.isel({dim: slice(kept) if is_first else slice(-kept, None)})
+                variable = variable.isel({dim: slice(-kept, None)})
         return np.asarray(variable.values)
 
     def named_like(self, old: Opened, requested: Collection[str]) -> Opened:

@@ -144,14 +144,6 @@ class Target:
             )
         return self.store
 
-    def history(self) -> str:
-        root = (
-            read_document(self.group(), "zarr.json" if self.zarr_format == 3 else ".zattrs") or {}
-        )
-        return str(
-            (root.get("attributes", {}) if self.zarr_format == 3 else root).get("history", "")
-        )
-
     def is_same_state(self, other: Target) -> bool:
         return (self.version, self.root) == (other.version, other.root)
 

@@ -23,13 +23,13 @@ from zarr.core.sync import collect_aiterator, sync
 
 from gridshift import engine, stores
 from gridshift.edit import history
-from gridshift.edit.conversions import Arithmetic, check_units
 from gridshift.edit.groups import (
     check_groups_stay_aligned,
     check_inherited_labels,
     consolidate_above,
 )
 from gridshift.edit.links import all_linked
+from gridshift.edit.meaning import check_units_are_stated
 from gridshift.edit.opened import Opened
 from gridshift.edit.patch import Patch
 from gridshift.edit.placement import Placement, place
@@ -38,7 +38,6 @@ from gridshift.edit.region import Edit
 from gridshift.edit.repetition import find_mark, is_left, mark, take_mark
 from gridshift.edit.splice import check_fits, splice
 from gridshift.edit.target import MAX_ATTEMPTS, Target, root_of
-from gridshift.edit.unstated_units import add_units, check_units_are_known
 from gridshift.errors import DestinationInUse, GridshiftError, JobCancelled, RequestRefused
 from gridshift.result.store import claim_at, store_of
 
@@ -69,7 +68,6 @@ class NewData:
     changes_input: bool
     """Whether it reads a variable of the store that it also writes."""
     reads_others: bool
-    arithmetic: Mapping[str, Collection[Arithmetic]]
     edits_before_copy: Collection[str] | None
     """If the request holds values that xarray has read from the store, the edits that they have."""
 
@@ -310,7 +308,6 @@ def _patch(edit: Edit, computed: _Computed, target: Target, folder: str, call_id
     description = _history_line(placement, new, call_id)
     description += f" {mark(computed.identity, call_id)}" * computed.needs_mark
     sets_attributes = _add_attributes(patch, edit, placement, new, description, target.zarr_format)
-    sets_attributes |= add_units(patch, computed.data.variables, placement, new, old)
     if edit.append_dim is not None:
         description += (
             f"\n{describe_append(edit.append_dim, placement.region[edit.append_dim].stop)}"
@@ -338,11 +335,10 @@ def _place(
     new = new.named_like(old, data.variables)
     is_computed = through is not None
     placement = place(edit, new.decoded, data.variables, old.decoded, is_computed=is_computed)
-    for name in data.arithmetic.keys() & placement.written:
-        ours, theirs = (side.stored[name].attrs.get("units") for side in (new, old))
-        check_units(name, data.arithmetic[name], ours, theirs)
     check_fits(placement, new, old, edit.append_dim)
-    check_units_are_known(data.variables, placement, new, old)
+    if not edit.same_units:
+        names = {*data.variables} & {*placement.written}
+        check_units_are_stated(names, placement.region, new, old, is_computed)
     # `gridshift.open` shows the groups of a result only while its root has no variable.
     if target.version and not old.stored.variables and claim_at(target.location):
         raise RequestRefused(

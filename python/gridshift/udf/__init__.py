@@ -2,5 +2,5 @@
 
 func ─► adapters: xarray's conventions ─► pickling, with preparation ─┬► the plan's `code`
                                                                       ├► trial: types and memory
-                                                                      └► comparison: settings
+                                                                      └► edits: changed packages
 """

@@ -19,6 +19,17 @@ import numpy as np
 Region = Mapping[str, slice]
 Dims = Sequence[str]
 GENERATORS = np.random.Generator, np.random.RandomState, np.random.BitGenerator, random.Random
+_DESCRIPTIONS = ("units", "units_metadata", "long_name", "standard_name", "cell_methods")
+
+
+class _Inherited(str):
+    """An attribute of an argument. xarray passes it on through `x - 273.15`, where it is untrue."""
+
+
+class _Described(np.ndarray):
+    """A trial's result, with the descriptions that the function itself has given it."""
+
+    stated: dict[str, str]
 
 
 def located(
@@ -117,6 +128,7 @@ def blocks(
     added: Mapping[str, Any],
     outputs: Sequence[tuple[str | None, Dims]],
     over: Dims,
+    units: Mapping[str | None, str] | None,
 ) -> list[np.ndarray]:
     """`map_blocks`.
 
@@ -127,6 +139,7 @@ def blocks(
     of the results' new dimensions, and `labels` the pandas index of all their dimensions, or None.
     `added` has the coordinates that only the template has.
     `outputs` has each wanted variable's name (None for a DataArray) and its new dimensions.
+    `units` has those that the function must give some of them. In a trial it is None.
     """
     import xarray as xr
 
@@ -142,6 +155,9 @@ def blocks(
             for name, dims, attrs in variables:
                 value[name] = (dims, with_dims(next(lazy), order, dims), dict(attrs))
             value = finish(value) if finish else value
+        if units is None and isinstance(value, xr.DataArray | xr.Dataset):
+            for array in [value] if isinstance(value, xr.DataArray) else value.data_vars.values():
+                array.attrs |= {key: _Inherited(text) for key, text in _stated(array).items()}
         passed.append(value)
     returned = call_on_copies(func, kwargs, *passed)
     kept = [shown[dim] for dim in region if dim not in over]
@@ -174,8 +190,21 @@ def blocks(
         for coordinates, variables, _ in inputs:
             if variables is not None:
                 check_coordinates(result, coordinates.isel(cuts, missing_dims="ignore"), kept)
-        results.append(with_dims(result.values, result.dims, [*new, *kept]))
+        values: Any = with_dims(result.values, result.dims, [*new, *kept])
+        if units is None:
+            values = values.view(_Described)
+            values.stated = _stated(result)
+        elif name in units and (found := result.attrs.get("units")) != units[name]:
+            raise ValueError(f"it returned the units {found!r}, and in its trial {units[name]!r}")
+        results.append(values)
     return results
+
+
+def _stated(array: Any) -> dict[str, str]:
+    """The descriptions of `array`, but for those that it has merely inherited."""
+    found = {key: array.attrs.get(key) for key in _DESCRIPTIONS}
+    texts = {key: text for key, text in found.items() if isinstance(text, str)}
+    return {key: str(text) for key, text in texts.items() if not isinstance(text, _Inherited)}
 
 
 def check_coordinates(result: Any, given: Any, kept: Dims) -> None:

@@ -7,6 +7,7 @@ compared with a fresh process: public numbers, and functions that stand in the p
 from __future__ import annotations
 
 import functools
+import subprocess
 import sys
 from collections.abc import Collection, Iterator
 from pathlib import Path
@@ -15,10 +16,15 @@ from typing import Any
 
 import numpy as np
 
+from gridshift.udf import trial
 from gridshift.udf.packages import is_installed_at
+from gridshift.udf.pickling import Pickled
+from gridshift.udf.preparation import INHERITED_VARIABLES
 from gridshift.udf.trial import Place
 
 _NUMERICAL_PACKAGES = ("cftime", "numpy", "pandas", "scipy", "sklearn", "xarray", "xclim")
+_TIMEOUT_S = 120
+_HASH_SEEDS = (1, 2, 3)
 
 
 def editable_places(packages: Collection[str]) -> list[Place]:
@@ -77,3 +83,30 @@ def _is_users_own(file: str) -> bool:
     """
     is_gridshifts = Path(file).is_relative_to(Path(__file__).parents[1])
     return not (is_gridshifts or (Path(file).is_file() and is_installed_at(Path(file))))
+
+
+def edited_places(pickled: Pickled) -> list[str]:
+    """The places that this session has changed, and that the function's `setup` leaves otherwise.
+
+    What fails, or varies among new processes as the order of a set does, shows nothing.
+    """
+    request = editable_places(pickled.required_packages), pickled.packages_with_constants
+    here = trial.texts_at(*request)
+    edited, seen = set(here), []
+    for hash_seed in _HASH_SEEDS:
+        try:
+            texts = trial.in_new_process(
+                "observe", (pickled.text, *request), _TIMEOUT_S, INHERITED_VARIABLES, hash_seed
+            )
+        except (OSError, subprocess.SubprocessError):
+            return []
+        seen.append(texts)
+        (fresh, prepared), (_, first) = texts, seen[0]
+        edited = {
+            name
+            for name in edited & prepared.keys()
+            if here[name] not in (fresh.get(name), prepared[name]) and prepared[name] == first[name]
+        }
+        if not edited:
+            break
+    return sorted(edited)

@@ -10,6 +10,7 @@ import subprocess
 import sys
 from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass, field, replace
+from types import EllipsisType
 from typing import Any
 
 import numpy as np
@@ -17,14 +18,13 @@ from numpy.typing import DTypeLike
 
 from gridshift.api.logical_plan import Deferred
 from gridshift.errors import RequestRefused
-from gridshift.udf import adapters, comparison, generators, identity, packages, pickling, trial
+from gridshift.udf import adapters, edits, generators, identity, packages, pickling, trial
 from gridshift.udf.preparation import INHERITED_VARIABLES, UnsentVariableError
 
 _SPARE_BYTES = 64 << 20
 """What is added to a trial's memory, for the allocator and for libraries that load later."""
 _BYTES_PER_ELEMENT = 48
 """The memory for each element of a block: six temporary arrays of float64."""
-_PROBE_TIMEOUT_S = 60
 _SHOWN_LINES = 20
 _SHOWN_GLOBALS = 5
 
@@ -35,8 +35,10 @@ class Function:
 
     func: Callable[..., Any]
     version: str | None = None
-    setup: Callable[[], object] | None = None
+    setup: Callable[[], object] | EllipsisType | None = ...
+    """None says that there are no settings to make, and `...` that the user has said nothing."""
     environment: Mapping[str, str | None] | None = field(default=None, repr=False)
+    files: Collection[str] = ()
     memory_bytes: int | None = None
     timeout_s: float = 3600
     dtype: DTypeLike | None = None
@@ -54,12 +56,9 @@ class Function:
         named = getattr(self.func, "func", self.func)  # A partial has no name.
         return str(getattr(named, "__name__", type(named).__name__))
 
-    def try_on_sample(
-        self, adapter: Any, sample: trial.Sample, cell_dims: Collection[str] = ()
-    ) -> trial.Trial:
+    def try_on_sample(self, adapter: Any, sample: trial.Sample) -> trial.Trial:
         """Calls `adapter`, which holds this function, on random arguments in a fresh process."""
-        notes_files = self.version is not None
-        arguments = self._pickled(adapter).text, sample.random_block(), cell_dims, notes_files
+        arguments = self._pickled(adapter, None).text, sample.random_block()
         try:
             report = trial.in_new_process("try_on", arguments, self.timeout_s, INHERITED_VARIABLES)
         except subprocess.TimeoutExpired:
@@ -78,41 +77,27 @@ class Function:
             "  A trial may fail if you give gridshift.function(func, memory=SIZE, dtype=TYPE)."
         )
 
-    def probe(
-        self, adapter: Any, sample: trial.Sample, cell_dims: Collection[str]
-    ) -> trial.Trial | None:
-        """A trial that is needed for neither memory nor types, and so may fail."""
-        limited = replace(self, timeout_s=min(self.timeout_s, _PROBE_TIMEOUT_S))
-        try:
-            return limited.try_on_sample(adapter, sample, cell_dims)
-        except RequestRefused:
-            return None
-
     def code(
-        self,
-        adapter: Any,
-        labels: Mapping[str, np.ndarray],
-        sample: trial.Sample,
-        tried: trial.Trial | None,
-        read_input: Callable[[], trial.Block | None],
+        self, adapter: Any, labels: Mapping[str, np.ndarray], tried: trial.Trial | None
     ) -> dict[str, Any]:
         """The plan's `code` for `adapter`. It must have been `tried`, or have its memory given.
 
-        Exceptions name the `labels` of their block. `read_input` gives some of the real input.
+        Exceptions name the `labels` of their block.
         """
         memory_bytes, bytes_per_element = self.memory_bytes, 0
         if memory_bytes is None:
             assert tried is not None
             memory_bytes = tried.memory_bytes * 5 // 4 + _SPARE_BYTES
             bytes_per_element = _BYTES_PER_ELEMENT
-        pickled = self._pickled(functools.partial(adapters.located, adapter=adapter, labels=labels))
-        blocks = comparison.blocks(sample, read_input()) if pickled.unfamiliar_packages else []
-        self._check_behaves_alike(pickled, blocks)
+        files = {*self.files, *(tried.files if tried else ())}
+        located = functools.partial(adapters.located, adapter=adapter, labels=labels)
+        pickled = self._pickled(located, files)
+        self._check_packages_are_unedited(pickled)
         self._held.extend((own, bool(tried and tried.draws)) for own in pickled.generators)
         return {
             "name": self.name,
             "version": self.version,
-            "fingerprint": "" if self.version is None else self._identity(adapter, pickled, tried),
+            "fingerprint": "" if self.version is None else self._identity(adapter, pickled, files),
             "pickle": pickled.text,
             "python": sys.executable,
             "memory_bytes": memory_bytes,
@@ -127,40 +112,49 @@ class Function:
         self._held.clear()
 
     def _identity(
-        self, adapter: Any, pickled: pickling.Pickled, tried: trial.Trial | None
+        self, adapter: Any, pickled: pickling.Pickled, files: Collection[str]
     ) -> Deferred:
         """The fingerprint. The files count as they are when the request is sent."""
         versions = [(name, packages.version(name)) for name in sorted(pickled.required_packages)]
-        code = identity.fingerprint((adapter, self.setup, self.environment, versions))
-        return Deferred(functools.partial(identity.with_files, code, tried.files if tried else []))
+        code = identity.fingerprint((adapter, self._setup, self.environment, versions))
+        return Deferred(functools.partial(identity.with_files, code, files))
 
-    def _pickled(self, adapter: Any) -> pickling.Pickled:
-        return pickling.dumps(adapter, self.name, self.setup, self.environment)
+    @property
+    def _setup(self) -> Callable[[], object] | None:
+        return self.setup if callable(self.setup) else None
 
-    def _check_behaves_alike(self, pickled: pickling.Pickled, blocks: list[trial.Block]) -> None:
-        if not (differences := comparison.differences(pickled, blocks)):
-            return
-        names = [key for key in differences if isinstance(key, str)]
-        gives = "may give" if names == differences else "gives"
-        cause = (
-            f"There {', '.join(names[:_SHOWN_GLOBALS])} has another value."
-            if names
-            else f"A setting of {' or '.join(pickled.unfamiliar_packages)} may differ there."
+    def _pickled(self, adapter: Any, files: Collection[str] | None) -> pickling.Pickled:
+        # Without a version no result is kept, so it does not matter which files it reads.
+        notes_files = self.version is not None
+        pickled = pickling.dumps(
+            adapter, self.name, self._setup, self.environment, notes_files, files
         )
-        raise RequestRefused(
-            f"the function {self.name} {gives} other numbers in a new process than in this one, and"
-            f" so on the nodes\n  {cause}\n  Make your settings in gridshift.function(func, "
-            "setup=FUNCTION), and name variables of the environment in its environment=[NAME]. "
-            "If you have edited a package, start Python again."
-        )
+        if pickled.unfamiliar_packages and self.setup is ...:
+            raise RequestRefused(
+                f"the function {self.name} uses {' and '.join(pickled.unfamiliar_packages)}, which "
+                "the nodes import anew, without any setting that you have made here\n  Make your "
+                "settings in gridshift.function(func, setup=FUNCTION). If there are none, pass "
+                "setup=None."
+            )
+        return pickled
+
+    def _check_packages_are_unedited(self, pickled: pickling.Pickled) -> None:
+        if names := edits.edited_places(pickled):
+            raise RequestRefused(
+                f"the function {self.name} may give other numbers in a new process than in this "
+                f"one, and so on the nodes\n  There {', '.join(names[:_SHOWN_GLOBALS])} has another"
+                " value.\n  Make your settings in gridshift.function(func, setup=FUNCTION). If you"
+                " have edited a package by mistake, start Python again."
+            )
 
 
 def function(
     func: Callable[..., Any],
     *,
     version: str | int | None = None,
-    setup: Callable[[], object] | None = None,
+    setup: Callable[[], object] | EllipsisType | None = ...,
     environment: Collection[str] | Mapping[str, str | None] | None = None,
+    files: str | os.PathLike[str] | Collection[str | os.PathLike[str]] | None = None,
     memory: int | str | None = None,
     timeout: float | None = None,
     dtype: DTypeLike | None = None,
@@ -173,12 +167,16 @@ def function(
     version
         Your name for the state of all that it depends on. Change it whenever that changes. A job
         resumes, or takes a finished result for current, only with the same version, code,
-        arguments, packages and files, as far as those are seen, and never without a version.
+        arguments, packages and files, and never without a version.
     setup
-        Called without arguments in each process that will run `func`, to make settings there.
+        Called without arguments in each process that will run `func`, to make settings there. A
+        function that uses a less common package needs it. None says that there are no settings.
     environment
         The names of the environment variables to send, or a dict of their values, in which None
         leaves one unset. They are stored with the job, so send no secret.
+    files
+        The files and folders that it may read, beside those that its trial reads. With a `version`,
+        reading any other fails the job.
     memory
         What one process that runs it may allocate, with Python and its imports: bytes, or text such
         as "2GiB". By default it is estimated from a trial on a small sample.
@@ -187,10 +185,10 @@ def function(
     dtype
         The type of its results. By default, the type that it returns in the trial.
     per_cell
-        True says that it treats each cell by itself, so `reduce` does not test that. With `memory`
-        and `dtype` there is then no trial.
+        True says that it treats each cell by itself, so `reduce` may give it any part of the other
+        dimensions. Otherwise it gets whole arrays, which only small ones can be.
     """
-    for given in (func, func if setup is None else setup):
+    for given in (func, func if setup is None or setup is ... else setup):
         if not callable(given):
             raise RequestRefused(f"a {type(given).__name__} is not a function")
     if timeout is not None and not timeout > 0:
@@ -199,15 +197,27 @@ def function(
         raise RequestRefused(f'version must be text such as "2", or an integer, not {version!r}')
     options = {
         "version": None if version is None else str(version),
-        "setup": setup,
         "environment": None if environment is None else _variables(environment),
+        "files": None if files is None else _paths(files),
         "memory_bytes": memory and _bytes(memory),
         "timeout_s": timeout,
         "dtype": dtype,
         "per_cell": per_cell,
     }
     changes: dict[str, Any] = {name: it for name, it in options.items() if it is not None}
+    changes |= {} if setup is ... else {"setup": setup}
     return replace(func if isinstance(func, Function) else Function(func), **changes)
+
+
+def _paths(files: str | os.PathLike[str] | Collection[str | os.PathLike[str]]) -> list[str]:
+    given = [files] if isinstance(files, str | os.PathLike) else files
+    paths = [os.path.abspath(os.path.expanduser(path)) for path in given]
+    if absent := [path for path in paths if not os.path.exists(path)]:
+        raise RequestRefused(
+            f"files lists {absent[0]}, which this machine lacks, so its changes cannot be seen\n"
+            "  List files and folders that are here too. Without a version, none are needed."
+        )
+    return paths
 
 
 def _variables(environment: Collection[str] | Mapping[str, str | None]) -> dict[str, str | None]:

@@ -41,12 +41,17 @@ def fingerprint(value: Any) -> str:
 
 
 def with_files(code: str, files: Collection[str]) -> str:
-    """The fingerprint of this `code` with the present contents of `files`, wherever those lie."""
-    return fingerprint((code, sorted(map(_state_of, files))))
+    """The fingerprint of this `code` with what `files` and folders hold now, wherever they lie."""
+    return fingerprint((code, [*map(_state_of, sorted(files))]))
 
 
-def _state_of(path: str) -> str:
+def _state_of(path: str) -> Any:
     try:
+        if os.path.isdir(path):
+            names = sorted(os.listdir(path))
+            return [(name, _state_of(os.path.join(path, name))) for name in names]
+        if os.path.exists(path) and not os.path.isfile(path):  # Opening a pipe would wait.
+            return "no file"
         with open(path, "rb") as file:
             if (status := os.fstat(file.fileno())).st_size > _MAX_HASHED_BYTES:
                 return f"{status.st_size} {status.st_mtime_ns}"

@@ -19,8 +19,9 @@ from collections.abc import Collection, Mapping
 from pathlib import Path
 
 _COMMON_PACKAGES = (
-    "IPython _pytest cftime dask distributed fsspec h5py llvmlite matplotlib netCDF4 numba numpy "
-    "pandas pytest scipy sklearn xarray xclim zarr"
+    "IPython _pytest bottleneck cftime dask dateutil distributed fsspec h5netcdf h5py llvmlite "
+    "matplotlib netCDF4 numba numcodecs numpy pandas pyarrow pytest pytz scipy sklearn xarray "
+    "xclim zarr"
 )
 """Packages whose options `preparation` sends, or say only where and how this process runs."""
 WITH_CONSTANTS = ("scipy.constants", "xclim")

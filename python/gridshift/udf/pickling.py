@@ -16,7 +16,7 @@ import pickle
 import random
 import sys
 import zlib
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from pathlib import Path
 from types import CodeType, ModuleType
 from typing import Any, NamedTuple
@@ -26,7 +26,7 @@ import numpy as np
 import xarray as xr
 
 from gridshift.errors import RequestRefused
-from gridshift.udf import adapters, cells, generators, packages, preparation
+from gridshift.udf import adapters, generators, opened_files, packages, preparation
 
 _MAX_PICKLE_CHARS = 900_000
 """The engine reads plans of up to 1 MiB."""
@@ -37,16 +37,16 @@ _MODULE_NAMES = ("__package__", "__file__")
 """What a function needs of its module, even if the module itself is not sent."""
 _IMPORT_STATE = ("__builtins__", "__loader__", "__spec__")
 _CACHED_FUNCTION = type(functools.cache(len))
-_SENT_MODULES = (adapters, cells, generators, packages, preparation)
+_SENT_MODULES = (adapters, generators, opened_files, packages, preparation)
 """The parts of Gridshift that run in the nodes' children, which need not have it installed."""
 
 
 class Pickled(NamedTuple):
     text: str
     unfamiliar_packages: list[str]
-    """The packages that the nodes import afresh, and whose settings are not sent."""
-    compared_packages: list[str]
-    """The unfamiliar packages, and the others whose globals must be the same on the nodes."""
+    """The packages that it names, and whose settings are not sent."""
+    packages_with_constants: list[str]
+    """The common packages whose public globals must be the same on the nodes."""
     required_packages: set[str]
     """All that the nodes may import for it."""
     generators: list[Any]
@@ -58,12 +58,17 @@ def dumps(
     name: str,
     setup: Callable[[], object] | None,
     environment: Mapping[str, str | None] | None,
+    notes_files: bool,
+    listed_files: Collection[str] | None,
 ) -> Pickled:
-    """The pickle of `adapter`, which holds the function `name`, with all that is not installed."""
+    """The pickle of `adapter`, which holds the function `name`, with all that is not installed.
+
+    If it `notes_files`, it fails where it reads any but the `listed_files`. None allows all.
+    """
     try:
         # A lazily opened array goes with its values, if there is room for them.
         for loads_arrays in (True, False):
-            pickled = _dumps(adapter, setup, environment, loads_arrays)
+            pickled = _dumps(adapter, setup, environment, notes_files, listed_files, loads_arrays)
             if len(pickled.text) <= _MAX_PICKLE_CHARS:
                 return pickled
     except (TypeError, pickle.PicklingError, RecursionError) as error:
@@ -79,7 +84,12 @@ def dumps(
 
 
 def _dumps(
-    adapter: Any, setup: Any, environment: Mapping[str, str | None] | None, loads_arrays: bool
+    adapter: Any,
+    setup: Any,
+    environment: Mapping[str, str | None] | None,
+    notes_files: bool,
+    listed_files: Collection[str] | None,
+    loads_arrays: bool,
 ) -> Pickled:
     # A first pass finds the packages, which decide what comes before and after the adapter.
     first = _Pickler(io.BytesIO(), loads_arrays=False).dump_by_value((adapter, setup))
@@ -91,19 +101,26 @@ def _dumps(
     unsent = {*os.environ} - {*preparation.INHERITED_VARIABLES.split(), *(environment or ())}
     unsent |= {preparation.EVERY_VARIABLE} if environment is None else set()
     settings = preparation.options_of(required), preparation.filters_of(required), setup
+    # Both watches begin before the adapter is unpickled, since that imports its packages.
+    variables = _Call(preparation.Watch, sorted(unsent), unfamiliar)
+    opened = _Call(opened_files.watch, unfamiliar) if notes_files else None
+    if opened and listed_files is not None:
+        guard = {"adapter": adapter, "opened": opened, "listed": frozenset(listed_files)}
+        adapter = functools.partial(opened_files.reading_only, **guard)
     steps = (
         _Call(packages.check, versions),
         _Call(preparation.set_environment, environment or {}),
-        _Call(preparation.prepared, adapter, *settings, sorted(unsent), unfamiliar),
+        (variables, opened),
+        _Call(preparation.prepared, adapter, *settings, variables),
         *(_Call(generators.advance, *repeat) for repeat in repeats),
     )
     pickler = _Pickler(inner := io.BytesIO(), loads_arrays)
-    pickler.dump_by_value(_Call(operator.getitem, steps, 2))
+    pickler.dump_by_value(_Call(operator.getitem, steps, 3))
     outer = pickle.dumps((sys.version_info[:2], pickler.source_lines, inner.getvalue()))
     loaded = (name for name in packages.WITH_CONSTANTS if name in sys.modules)
-    compared = [*unfamiliar, *(name for name in loaded if name.partition(".")[0] in imported)]
+    with_constants = [name for name in loaded if name.partition(".")[0] in imported]
     text = base64.b64encode(zlib.compress(outer)).decode()
-    return Pickled(text, unfamiliar, compared, required, held)
+    return Pickled(text, sorted(imported.intersection(unfamiliar)), with_constants, required, held)
 
 
 class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]

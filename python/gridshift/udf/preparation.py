@@ -8,6 +8,7 @@ from __future__ import annotations
 import contextlib
 import functools
 import importlib
+import itertools
 import os
 import sys
 import traceback
@@ -88,23 +89,22 @@ def prepared(
     options: Mapping[str, Mapping[str, Any]],
     filters: Sequence[Any],
     setup: Callable[[], object] | None,
-    unsent: Collection[str],
-    packages: Collection[str],
+    watch: Watch,
 ) -> Callable[..., Any]:
-    """Makes the settings, and returns `adapter`, which fails if it reads a variable in `unsent`."""
+    """Makes the settings, and returns `adapter`, which fails if the `watch` notes a variable."""
     for module, values in options.items():
         with contextlib.suppress(ModuleNotFoundError):  # The function cannot use it then.
             _set_options(module, values)
     if filters:
         warnings.resetwarnings()
         warnings.filters.extend(filters)  # type: ignore[attr-defined]
-    watched = functools.partial(_watched, _Watch(unsent, packages))
+    watched = functools.partial(_watched, watch)
     if setup:
         watched(setup)
     return functools.partial(watched, adapter)
 
 
-class _Watch:
+class Watch:
     """Notes which `unsent` variables the user's own code, or one of `packages`, looks for."""
 
     def __init__(self, unsent: Collection[str], packages: Collection[str]) -> None:
@@ -130,18 +130,19 @@ class _Watch:
         if name not in self._unsent:
             return
         callers = [str(frame.f_globals.get("__name__")) for frame, _ in traceback.walk_stack(None)]
-        # Imports read many variables that change no number. The comparison sees those that do.
-        if any(caller.endswith("importlib._bootstrap") for caller in callers):
-            return
+        own = [*itertools.takewhile(lambda caller: "importlib._bootstrap" not in caller, callers)]
         passed_over = {*sys.stdlib_module_names, __name__.partition(".")[0]}
-        tops = (caller.partition(".")[0] for caller in callers)
+        tops = (caller.partition(".")[0] for caller in own)
         reader = next((top for top in tops if top not in passed_over), "__main__")
-        # A module that was pickled by value is not in `sys.modules`.
-        if reader == "__main__" or reader in self._packages or reader not in sys.modules:
+        if own != callers:  # Imports of the common packages read many that change no number.
+            is_missed = reader in self._packages and name != EVERY_VARIABLE
+        else:  # A module that was pickled by value is not in `sys.modules`.
+            is_missed = reader in ("__main__", *self._packages) or reader not in sys.modules
+        if is_missed:
             self.missed.add(name)
 
 
-def _watched(watch: _Watch, func: Callable[..., Any], *arguments: Any) -> Any:
+def _watched(watch: Watch, func: Callable[..., Any], *arguments: Any) -> Any:
     """Calls `func`. Whatever that returns or raises, it fails if `func` has missed a variable."""
     try:
         return func(*arguments)
