@@ -19,7 +19,7 @@ from promises.observers.sampler import sample
 from promises.record import Record, Recorder
 from promises.revisions.checks import BUDGETS, PROMISES, RECOVERY_EVENTS, figures
 from promises.revisions.reader import look
-from promises.revisions.user import LONG_STORIES, STORIES, User, World, play
+from promises.revisions.user import LONG_STORIES, SPILLING_STORIES, STORIES, User, World, play
 from support.events import log_filter, read_events
 
 PROCESSES = multiprocessing.get_context("spawn")
@@ -49,10 +49,11 @@ def all_faults(world: World) -> tuple:
 
 
 def start_users(world: World, seed: int, only: str | None, is_short: bool) -> list:
-    """Starts one user at each story, and one who runs long jobs."""
+    """Starts one user at each story, one who runs long jobs, and one whose jobs spill."""
     stories = random.Random(seed).sample(STORIES, len(STORIES))
     stories = [(getattr(User, only) if only else story, suffix) for story, suffix in stories]
-    parts = [stories[n:] + stories[:n] for n in range(len(stories))] + [LONG_STORIES]
+    parts = [stories[n:] + stories[:n] for n in range(len(stories))]
+    parts += [LONG_STORIES, SPILLING_STORIES]
     users = [
         PROCESSES.Process(target=play, args=(f"user{n}", seed, world, part, is_short))
         for n, part in enumerate(parts)

@@ -126,6 +126,11 @@ def long_variance(library, seed):
 LONG = (long_p90, long_concatenated_median, long_regridded_p90, long_deciles, long_variance)
 
 
+def spilling_median(library, seed):
+    """Its tiles are too large to be compacted, so 2 to 9 nodes all spill about 100 MB of it."""
+    return generated(library, "2019..2022", seed).median("time")
+
+
 @dataclass(frozen=True)
 class Request:
     formula: Callable
@@ -137,5 +142,5 @@ class Request:
     def of(self, library):
         result = self.formula(library, self.source).rename(self.name)
         result = result.sel(time=self.dates) if self.dates else result
-        tile = LONG_TILE if self.formula in LONG else TILE
+        tile = TILE if self.formula in ON_ARCHIVES else LONG_TILE
         return result if library is xr else result.chunk(tile)

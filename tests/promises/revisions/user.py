@@ -21,7 +21,14 @@ import xarray as xr
 import gridshift
 from promises.record import Recorder
 from promises.revisions.reader import look, summary, versions
-from promises.revisions.requests import LONG, MONTHLY, ON_ARCHIVES, Archive, Request
+from promises.revisions.requests import (
+    LONG,
+    MONTHLY,
+    ON_ARCHIVES,
+    Archive,
+    Request,
+    spilling_median,
+)
 from promises.users.command import DEADLINE_S, command
 
 PROCESSES = multiprocessing.get_context("forkserver")
@@ -98,6 +105,10 @@ class User:
 
     def runs_a_long_job(self, dest: Dest):
         request = Request(self._random.choice(LONG), self._random.getrandbits(30))
+        self._change(dest, "create", request, reference(request))
+
+    def runs_a_job_that_spills(self, dest: Dest):
+        request = Request(spilling_median, self._random.getrandbits(30))
         self._change(dest, "create", request, reference(request))
 
     def updates(self, dest: Dest):
@@ -212,3 +223,4 @@ def play(name: str, seed: int, world: World, stories: list[tuple], is_short: boo
 SUFFIXES = (".zarr", ".icechunk")
 STORIES = list(itertools.product((User.updates, User.edits, User.overwrites), SUFFIXES))
 LONG_STORIES = list(itertools.product([User.runs_a_long_job], SUFFIXES))
+SPILLING_STORIES = list(itertools.product([User.runs_a_job_that_spills], SUFFIXES))
