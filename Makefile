@@ -7,6 +7,7 @@ FAKE_GCS_VERSION := v1.56.1
 AZURITE_VERSION := 3.37.0
 CARGO_BOLERO_VERSION := 0.13.5
 CARGO_DENY_VERSION := 0.22.3
+CARGO_NEXTEST_VERSION := 0.9.148
 SLURM_PACKAGES := iproute2 munge slurm-client slurmctld slurmd
 # Waits if another program is installing packages.
 APT_INSTALL := apt-get update -qq && DEBIAN_FRONTEND=noninteractive \
@@ -17,11 +18,27 @@ UV := .tools/uv/bin/uv
 export UV_SYSTEM_CERTS := true
 # Tests read sample data in the environments. A hard link from another environment would change its ctime.
 export UV_LINK_MODE := copy
+# Where PYTHONDONTWRITEBYTECODE is set, every Python that a test starts would compile xarray again.
+export UV_COMPILE_BYTECODE := true
 
-# For each of two runs of pytest. A test starts up to 17 nodes, so cores are left for those.
-TEST_WORKERS ?= $(shell $(PYTHON) -c 'import os; print(min(12, max(2, os.cpu_count() // 3)))')
+# The machine's cores times $(1), within the limits $(2) and $(3).
+share-of-cores = $(shell $(PYTHON) -c 'print(min($(3), max($(2), int($(shell nproc) * $(1)))))')
+# For each of two runs of pytest. A test starts up to 17 nodes, but waits for much of its time.
+TEST_WORKERS ?= $(call share-of-cores,0.44,2,14)
+RUST_WORKERS ?= $(call share-of-cores,0.25,2,16)
+# The tests marked `alone` get eight idle cores each.
+ALONE_WORKERS ?= $(call share-of-cores,0.125,1,4)
 # Makes several targets at once, and prints the output of each when it has ended.
-SIDE_BY_SIDE = $(MAKE) --no-print-directory --jobs --output-sync=target
+SIDE_BY_SIDE = $(MAKE) --no-print-directory --jobs --output-sync=target --keep-going
+# The Python tests, and the build that they wait for, come first. Other builds are long chains and come
+# next. The simulation has no deadline in real time and can use any number of cores, so it comes last.
+SECOND_PRIORITY := nice -n 5
+LAST_PRIORITY := nice -n 19
+# The seconds that each step and each test took.
+TIMES := target/times
+NEXTEST := .tools/bin/cargo-nextest nextest
+# OpenBLAS keeps its threads, but they sleep at once. By default each spins after NumPy is imported.
+PYTEST = OPENBLAS_THREAD_TIMEOUT=4 $(1)/bin/pytest -q --dist worksteal --times=$(TIMES)/$@.tsv
 
 # The newest xarray and zarr need Python 3.12 or newer, so the tests that compare with them get an
 # environment of their own. uv takes such a Python from the PATH or from pyenv, or downloads one.
@@ -37,7 +54,10 @@ SERVERS := .tools/bin/versitygw .tools/bin/fake-gcs-server .tools/bin/azurite-bl
 ALONE_TESTS := $(shell grep -l mark.alone tests/*/test_*.py)
 PYENV_PATH = $(shell printf ':%s' "$$(pyenv root 2>/dev/null)"/versions/3.*/bin)
 
-.PHONY: build dev check check-rust check-recent check-oldest search build-both demo docs wheel test-wheel test-aarch64 test lint build-rust-tests test-rust test-python pytest-oldest pytest-recent simulate mutants fuzz fuzz-xarray bench bench-stores bench-scenarios bench-shapes bench-sweep probes tools system-packages slurm chromium cdo strace clang clean
+.PHONY: build dev check check-rust check-recent check-oldest search build-both demo docs wheel test-wheel test-aarch64
+.PHONY: test test-shared lint lint-rust lint-python build-rust-tests list-rust-tests test-rust test-crates test-simulation test-doc-comments
+.PHONY: test-python python-needs python-tools pytest-oldest pytest-recent pytest-alone slow-tests simulate mutants fuzz fuzz-xarray
+.PHONY: bench bench-stores bench-scenarios bench-shapes bench-sweep probes tools system-packages slurm chromium cdo strace clang clean
 
 build: .venv/.synced
 	$(call install-gridshift,.venv)
@@ -48,21 +68,28 @@ dev: .venv/.installed $(RECENT)/.installed
 	cargo build --locked --workspace --bin gridshift
 	for env in .venv $(RECENT); do install --strip target/debug/gridshift $$env/bin/gridshift; done
 
-# The quick part of `make test`: the lints, the unit tests, some seeds and a sample of the Python tests.
-check: dev $(SERVERS)
-	$(SIDE_BY_SIDE) lint check-rust check-recent check-oldest
+# The lints and tests that concern the uncommitted work, or else the last commit. For a whole branch:
+# make check BASE=main. The script chooses among the targets below, and sets their variables.
+check:
+	+$(PYTHON) .ci/check.py --base=$(BASE) -- $(SIDE_BY_SIDE)
 
-# The fuzzers and the long queue would take most of the time, and are left to `make test` (journal 2041).
-check-rust:
-	cargo test --locked --workspace --lib --bins --test plan -- --skip fuzz:: --skip two_thousand_jobs
+# The fuzzers, the long queue and the simulation's tests would take most of the time (journal 2041).
+check-rust: list-rust-tests .tools/bin/versitygw
+	$(NEXTEST) run $(BUILT_TESTS) --no-tests=pass \
+		-E '($(CRATES)) - package(gridshift-sim) - test(fuzz::) - test(two_thousand_jobs)'
 	cargo build --locked --workspace --bin gridshift-sim
 	target/debug/gridshift-sim 0..60
 
-check-recent: .venv/.tested
-	$(RECENT)/bin/pytest -q -n $(TEST_WORKERS) --dist worksteal -m 'not alone and not long' --sample 20 $(DIFFERENTIAL_TESTS)
+# Runs the tests marked $(2) of the files $(3) in the environment $(1). Status 5 means that none is left.
+check-files = $(if $(3),$(call PYTEST,$(1)) -n $(TEST_WORKERS) -m '$(2)' $(3) \
+	$(addprefix --quick-in=,$(filter $(3),$(QUICK_TESTS))) || [ $$? = 5 ])
+IN_RECENT := $(addsuffix /%,$(DIFFERENTIAL_TESTS))
 
-check-oldest: .venv/.tested
-	.venv/bin/pytest -q -n $(TEST_WORKERS) --dist worksteal -m 'not recent and not alone and not long' --sample 20 tests/faults/test_faults.py tests/functions
+check-recent: dev python-tools
+	$(call check-files,$(RECENT),not alone,$(filter $(IN_RECENT),$(WHOLE_TESTS) $(QUICK_TESTS)))
+
+check-oldest: dev python-tools
+	$(call check-files,.venv,not recent and not alone,$(filter-out $(IN_RECENT),$(WHOLE_TESTS) $(QUICK_TESTS)))
 
 # An sdist, and a wheel that is built from it. Zig links the binary against glibc 2.17.
 ARCH ?= $(shell uname -m)
@@ -93,37 +120,84 @@ docs: build .venv/.tested
 	.venv/bin/python -m sphinx --quiet --jobs auto --conf-dir docs . site
 	@echo "Open site/index.html"
 
-# Everything is installed and compiled at once, and then tested at once (journal 107 and 177).
+# Each step starts as soon as what it needs is there, and a failure stops no other (journal 3940).
+# Incremental compilation and line tables would cost time and disk, and a passing run needs neither.
+test: export CARGO_INCREMENTAL := 0
+test: export CARGO_PROFILE_DEV_DEBUG := false
 test:
-	$(SIDE_BY_SIDE) tools system-packages lint build-both build-rust-tests $(SCIENCE)/.synced
-	$(SIDE_BY_SIDE) test-rust pytest-oldest pytest-recent mutants
-	.venv/bin/pytest -m alone $(ALONE_TESTS)
+	rm -rf $(TIMES) && mkdir -p $(TIMES)
+	$(TIMED) test-shared; shared=$$?; \
+	$(TIMED) pytest-alone --assume-old=python-needs; alone=$$?; \
+	$(PYTHON) .ci/times.py summary; exit $$((shared || alone))
 
-lint: .venv/.tested .tools/bin/cargo-deny
+TIMED = $(SIDE_BY_SIDE) IS_TIMED=true
+ifdef IS_TIMED
+%: SHELL := .ci/step
+%: .SHELLFLAGS = $(TIMES)/steps.tsv $@ -c
+# These three would keep the Rust tests waiting for Cargo's lock.
+lint-rust mutants test-doc-comments: list-rust-tests
+endif
+
+test-shared: pytest-recent pytest-oldest test-rust mutants lint
+
+lint: lint-rust lint-python
+
+lint-rust: .tools/bin/cargo-deny
 	cargo fmt --all --check
-	cargo clippy --locked --workspace --all-targets -- -D warnings
+	$(SECOND_PRIORITY) cargo clippy --locked --workspace --all-targets -- -D warnings
+	.tools/bin/cargo-deny --locked check licenses
+
+lint-python: .venv/.tested
 	.venv/bin/ruff format --check
 	.venv/bin/ruff check
 	.venv/bin/mypy
 	.venv/bin/python crates/sim/mutants.py --check
-	.tools/bin/cargo-deny --locked check licenses
+
+test-rust: test-crates test-simulation test-doc-comments
 
 build-rust-tests:
-	cargo test --locked --workspace --no-run
+	$(SECOND_PRIORITY) cargo test --locked --workspace --no-run
 
-test-rust: .tools/bin/versitygw
-	cargo test --locked --workspace --no-fail-fast
+# Cargo builds one thing at a time in a profile. With these lists, nextest does not wait for its turn.
+BUILT_TESTS := --binaries-metadata target/rust-tests.json --cargo-metadata target/rust-crates.json
+list-rust-tests: build-rust-tests .tools/bin/cargo-nextest
+	$(NEXTEST) list --locked --workspace --list-type binaries-only --message-format json >target/rust-tests.json
+	cargo metadata --locked --all-features --format-version 1 >target/rust-crates.json
 
-test-python: .venv/.tested $(RECENT)/.synced $(SERVERS) system-packages
+# Some of these tests have deadlines in real time, so they keep their priority.
+test-crates: list-rust-tests .tools/bin/versitygw
+	$(NEXTEST) run $(BUILT_TESTS) --test-threads $(RUST_WORKERS) -E 'not package(gridshift-sim)'
+
+test-simulation: list-rust-tests
+	$(LAST_PRIORITY) $(NEXTEST) run $(BUILT_TESTS) --profile simulation \
+		--test-threads $(RUST_WORKERS) -E 'package(gridshift-sim)'
+
+test-doc-comments: build-rust-tests
+	$(SECOND_PRIORITY) cargo test --locked --workspace --doc --no-fail-fast
+
+test-python:
 	$(SIDE_BY_SIDE) pytest-oldest pytest-recent
-	.venv/bin/pytest -m alone $(ALONE_TESTS)
+	$(MAKE) --no-print-directory pytest-alone --assume-old=python-needs
+
+python-needs: build-both python-tools system-packages
+
+python-tools: .venv/.tested $(RECENT)/.synced $(SCIENCE)/.synced $(SERVERS)
+	.venv/bin/python -m compileall -q python tests/support tests/promises
+	$(RECENT)/bin/python -m compileall -q python tests/support tests/promises
 
 # The Python tests that may share the machine. They wait more than they compute (journal 107).
-pytest-oldest: build-both $(SCIENCE)/.synced
-	.venv/bin/pytest -n $(TEST_WORKERS) --dist worksteal -m 'not recent and not alone' $(OTHER_TESTS) $(COMPATIBILITY_TESTS)
+pytest-oldest: python-needs
+	$(call PYTEST,.venv) -n $(TEST_WORKERS) -m 'not recent and not alone' $(OTHER_TESTS) $(COMPATIBILITY_TESTS)
 
-pytest-recent: build-both
-	$(RECENT)/bin/pytest -n $(TEST_WORKERS) --dist worksteal -m 'not alone' $(DIFFERENTIAL_TESTS)
+pytest-recent: python-needs
+	$(call PYTEST,$(RECENT)) -n $(TEST_WORKERS) -m 'not alone' $(DIFFERENTIAL_TESTS)
+
+pytest-alone: python-needs
+	$(call PYTEST,.venv) -n $(ALONE_WORKERS) -m alone $(ALONE_TESTS)
+
+# Renews tests/slow.tsv from the last `make test`.
+slow-tests:
+	$(PYTHON) .ci/times.py slow >tests/slow.tsv
 
 build-both: build $(RECENT)/.synced
 	$(call install-gridshift,$(RECENT))
@@ -135,9 +209,8 @@ simulate:
 	cargo run --locked --quiet -p gridshift-sim -- $(SEEDS)
 
 # Plants bugs in the engine, which the simulation must catch. Some alone: make mutants MUTANTS=no-seal
-# It has a lower priority than the tests that run beside it.
 mutants:
-	nice -n 5 $(PYTHON) crates/sim/mutants.py $(MUTANTS)
+	$(SECOND_PRIORITY) $(PYTHON) crates/sim/mutants.py $(MUTANTS)
 
 # The property tests with cases that are new each time. In `make test` they always draw the same.
 search: build-both $(SERVERS)
@@ -200,7 +273,7 @@ bench-sweep: build cdo .tools/bin/versitygw $(RECENT)/.installed
 probes:
 	cargo build --locked --release -p gridshift-probes
 
-tools: .venv/.tested $(RECENT)/.synced $(SERVERS) .tools/bin/cargo-deny
+tools: python-tools .tools/bin/cargo-deny .tools/bin/cargo-nextest
 
 # One after another, since apt takes a lock.
 system-packages:
@@ -285,7 +358,11 @@ $(SCIENCE)/.synced: tests/functions/science.txt .venv/.synced
 
 # Unoptimised, since it builds in a fraction of the time and then runs for a second.
 .tools/bin/cargo-deny:
-	cargo install --quiet --locked --debug --root .tools cargo-deny@$(CARGO_DENY_VERSION)
+	$(SECOND_PRIORITY) cargo install --quiet --locked --debug --root .tools cargo-deny@$(CARGO_DENY_VERSION)
+
+.tools/bin/cargo-nextest:
+	$(SECOND_PRIORITY) cargo install --quiet --locked --debug --root .tools --no-default-features \
+		--features default-no-update cargo-nextest@$(CARGO_NEXTEST_VERSION)
 
 .tools/bin/cargo-bolero:
 	cargo install --quiet --debug --root .tools cargo-bolero@$(CARGO_BOLERO_VERSION)

@@ -1,4 +1,4 @@
-"""Fixtures that always clean up, the order of tests, and the rule that CI skips nothing."""
+"""Fixtures that always clean up, and the rule that CI skips nothing."""
 
 import contextlib
 import itertools
@@ -14,7 +14,7 @@ from support.data.both import Both
 from support.servers.clouds import AzureServer, GcsServer
 from support.servers.gcs import GcsModel
 
-pytest_plugins = ["support.budgeted"]
+pytest_plugins = ["support.budgeted", "support.durations"]
 
 IN_CI = os.environ.get("CI") == "true"
 
@@ -34,7 +34,6 @@ settings.register_profile("new cases", settings.get_profile("gridshift"), derand
 
 def pytest_addoption(parser):
     parser.addoption("--new-cases", action="store_true", help="property tests draw other cases")
-    parser.addoption("--sample", type=int, default=1, metavar="N", help="run every Nth test")
 
 
 def pytest_configure(config):
@@ -57,18 +56,6 @@ def pytest_runtest_makereport():
 @pytest.hookimpl(wrapper=True, tryfirst=True)
 def pytest_make_collect_report():
     return fail_if_skipped((yield))
-
-
-@pytest.hookimpl(trylast=True)
-def pytest_collection_modifyitems(config, items):
-    """Gives each xdist worker one long test first, so that no long test starts last."""
-    items[:] = items[:: config.getoption("--sample")]
-    workers = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1))
-    long = [item for item in items if item.get_closest_marker("long")][:workers]
-    count = len(items)
-    items[:] = [item for item in items if item not in long]
-    for worker, item in enumerate(long):
-        items.insert(worker * count // workers, item)
 
 
 @pytest.fixture(scope="session", autouse=True)

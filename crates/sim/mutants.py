@@ -12,6 +12,7 @@ import json
 import os
 import re
 import shutil
+import signal
 import subprocess
 import sys
 import time
@@ -22,6 +23,7 @@ from typing import NamedTuple
 ROOT = Path(__file__).resolve().parents[2]
 TARGET = ROOT / "target"
 COPY = TARGET / "mutants"
+TIMES = TARGET / "times/mutants.tsv"
 # What a sweep prints for a seed that breaks a promise, or what a scenario's failure includes.
 BROKEN_PROMISE = re.compile(r"^seed \d+: \w+:.*|Violation \{ promise: .*")
 # What a scenario's failure includes if a fault has cost more reads or time than it may.
@@ -501,7 +503,8 @@ def tests_of(binary: str, mutant: str) -> list[str]:
     return chosen or sys.exit(f"no test in {module} is named {part!r}: bring {mutant} up to date")
 
 
-def first_broken_promise(binary: str, mutant: str) -> str | None:
+def first_broken_promise(binary: str, mutant: str) -> tuple[str | None, float]:
+    """The first promise that `mutant` breaks, and the processor seconds until then."""
     with subprocess.Popen(
         [binary, "--exact", *tests_of(binary, mutant), "--nocapture"],
         env=os.environ | {"GRIDSHIFT_MUTANT": mutant, "RAYON_NUM_THREADS": "2"},
@@ -510,8 +513,9 @@ def first_broken_promise(binary: str, mutant: str) -> str | None:
         text=True,
     ) as tests:
         broken = next(filter(None, map(MUTANTS[mutant].caught_by.search, tests.stderr)), None)
-        tests.kill()
-    return broken and broken[0][:120]
+        os.kill(tests.pid, signal.SIGKILL)  # `tests.kill` might reap the process before `wait4`.
+        *_, usage = os.wait4(tests.pid, 0)
+    return broken and broken[0][:120], usage.ru_utime + usage.ru_stime
 
 
 def main() -> None:
@@ -521,16 +525,20 @@ def main() -> None:
     arguments, texts = parser.parse_args(), planted()
     if arguments.check:
         return
-    binary = build(texts)
+    binary, times = build(texts), []
 
     def is_caught(name: str) -> bool:
         began = time.monotonic()
-        broken = first_broken_promise(binary, name)
-        print(f"{name} ({time.monotonic() - began:.0f} s): {broken or 'NOT CAUGHT'}", flush=True)
+        broken, processor_s = first_broken_promise(binary, name)
+        wall_s = time.monotonic() - began
+        times.append(f"{wall_s:.2f}\t{processor_s:.2f}\t{name}\n")
+        print(f"{name} ({wall_s:.0f} s): {broken or 'NOT CAUGHT'}", flush=True)
         return bool(broken)
 
     with ThreadPoolExecutor(max(1, (os.cpu_count() or 1) // 8)) as pool:
         caught = list(pool.map(is_caught, arguments.names or MUTANTS))
+    TIMES.parent.mkdir(exist_ok=True)
+    TIMES.write_text("".join(times))
     sys.exit(not all(caught))
 
 
