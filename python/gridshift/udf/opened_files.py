@@ -17,7 +17,7 @@ from pathlib import Path
 from types import FrameType
 from typing import Any
 
-_SYSTEM_FOLDERS = ("/dev/fd", "/etc", "/proc", "/sys", "/usr/lib", "/usr/share")
+_SYSTEM_FOLDERS = ("/dev/fd", "/etc", "/proc", "/sys")
 _INSTALLED_FOLDERS = {".config", "__pycache__", "dist-packages", "site-packages", "zoneinfo"}
 _COMPILED_READERS = ("h5py", "netCDF4", "pyarrow.parquet")
 """The common packages that open files without telling Python."""
