@@ -30,7 +30,7 @@ CONTENTS = {
 project = html_title = "Gridshift"
 extensions = ["myst_parser", "sphinx.ext.autodoc", "sphinx.ext.napoleon", "sphinx_copybutton"]
 root_doc = "README"
-include_patterns = ["*.md", "docs/**", "journal/*.md", "bench/README.md", "tests/README.md"]
+include_patterns = ["*.md", "docs/**", "journal/**", "bench/README.md", "tests/README.md"]
 exclude_patterns = [".*", "site", "target"]
 myst_heading_anchors = 4
 # Journal entries are reached by links, and a link to a folder of the code is shown as text.

@@ -1,4 +1,6 @@
-# 001: What existing rechunkers and tree reductions taught us
+# 001: Prior art: Dask's P2P rechunk, other rechunkers and tree reductions
+
+Subsystem: Plans and the planner
 
 ## The problem
 

@@ -1,4 +1,8 @@
-# 002: The planner
+# 002: Splitting a job into independent sub-shuffles, axis by axis
+
+Subsystem: Plans and the planner
+
+Status: partly superseded by [1421](1421-commit-tile-and-file-chosen-by-bytes.md)
 
 ## The problem
 

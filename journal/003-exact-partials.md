@@ -1,4 +1,6 @@
-# 003: Exact partials
+# 003: Exact sums and variances, whatever the order of merging
+
+Subsystem: Reductions, expressions and climate indices
 
 ## The problem
 

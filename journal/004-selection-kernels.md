@@ -1,4 +1,6 @@
-# 004: Selection kernels and cut-offs
+# 004: Exact quantiles: selection kernels, and bounds that filter values at the readers
+
+Subsystem: Reductions, expressions and climate indices
 
 ## The problem
 

@@ -1,4 +1,6 @@
-# 005: Sources
+# 005: Reading Zarr chunks within a memory budget
+
+Subsystem: Zarr, codecs and CF conventions
 
 A node keeps a hard memory budget with chunks of 1 GB, counts its threads, and must never mix two
 versions of an input. The reader has to hold to that whatever the store contains.

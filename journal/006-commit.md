@@ -1,4 +1,6 @@
-# 006: Committing with nothing but put-if-absent
+# 006: The commit protocol, on put-if-absent alone
+
+Subsystem: Committing and verifying Zarr results
 
 ## The problem
 

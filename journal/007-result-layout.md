@@ -1,4 +1,6 @@
-# 007: What a result looks like
+# 007: The layout of a Zarr result, and its fill values
+
+Subsystem: Committing and verifying Zarr results
 
 ## The problem
 

@@ -1,4 +1,6 @@
-# 008: The Python client
+# 008: Python runs the engine as a subprocess, not as an extension module
+
+Subsystem: The Python client and the command line
 
 ## The problem
 

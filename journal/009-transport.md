@@ -1,4 +1,6 @@
-# 009: One port, under TLS
+# 009: The transport: one port, under TLS
+
+Subsystem: Security, permissions and credentials
 
 ## The problem
 

@@ -1,4 +1,8 @@
-# 010: Who may do what
+# 010: Tokens, the access policy, and confining users' paths
+
+Subsystem: Security, permissions and credentials
+
+Status: partly superseded by [025](025-coordinator-memory.md), [450](bugs/450-edits-of-the-policy.md)
 
 ## The problem
 

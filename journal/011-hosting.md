@@ -1,4 +1,6 @@
-# 011: Who starts the nodes
+# 011: Starting and stopping nodes under Dask and Slurm
+
+Subsystem: Running and watching a cluster
 
 All figures are from one shared 32-core machine with a load average between 40 and 150.
 

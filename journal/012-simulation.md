@@ -1,4 +1,6 @@
-# 012: A simulation of whole clusters
+# 012: Deterministic simulation of whole clusters
+
+Subsystem: Tests, simulation and outside checks
 
 ## The problem
 

@@ -1,4 +1,6 @@
-# 013: Computing a sub-shuffle once
+# 013: The result cache
+
+Subsystem: Caches and reuse
 
 ## The problem
 

@@ -1,4 +1,6 @@
-# 014: Whose turn it is
+# 014: Fair shares: the order of the queue
+
+Subsystem: Scheduling and sharing a cluster
 
 ## The problem
 

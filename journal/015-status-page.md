@@ -1,4 +1,6 @@
-# 015: The status page
+# 015: The status page, and what protects it
+
+Subsystem: Running and watching a cluster
 
 ## The problem
 

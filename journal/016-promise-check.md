@@ -1,4 +1,6 @@
-# 016: Checking the promises from outside
+# 016: Checking the promises from outside, from a record of what clients saw
+
+Subsystem: Tests, simulation and outside checks
 
 ## The problem
 

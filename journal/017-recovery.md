@@ -1,4 +1,8 @@
-# 017: Recovery without reading the year again
+# 017: Four designs for recovering a lost node's data
+
+Subsystem: Lost nodes, stragglers and coordinators
+
+Status: partly superseded by [102](102-replaying-sent-blocks.md)
 
 ## The problem
 

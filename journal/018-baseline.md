@@ -1,4 +1,8 @@
-# 018: The baseline
+# 018: The baseline version, 8029ac9, and its times
+
+Subsystem: The shuffle, and its speed
+
+Kind: measurement
 
 Later versions are measured against **8029ac9**, "Baseline: the main job runs from start to finish". The commit just
 before it, d67e00f, was the first that could run the job.

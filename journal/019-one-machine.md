@@ -1,4 +1,8 @@
-# 019: One machine, and the cost of a byte
+# 019: The main job on one machine, and its profile
+
+Subsystem: The shuffle, and its speed
+
+Kind: measurement
 
 ## The problem
 

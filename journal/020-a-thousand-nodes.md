@@ -1,4 +1,8 @@
-# 020: A thousand nodes
+# 020: What it costs to run 1,000 nodes
+
+Subsystem: The shuffle, and its speed
+
+Kind: measurement
 
 Figures are from one 32-core machine that others were using (load average 30 to 380), one run each.
 `bench/many_nodes.py` repeats the first table. What a message costs was measured on 64 one-core

@@ -1,4 +1,8 @@
-# 021: One loop for reading, passes and every repair
+# 021: One loop for reading, several passes and every repair
+
+Subsystem: The shuffle, and its speed
+
+Status: partly superseded by [1320](1320-recovery-without-a-barrier.md)
 
 ## The problem
 

@@ -1,4 +1,8 @@
-# 022: Faster than the wire
+# 022: The main job on 64 machines, beside the network's limit
+
+Subsystem: The shuffle, and its speed
+
+Kind: measurement
 
 The main job on 64 one-core VMs: two synthetic years of 1900 x 3800, 506 GB. The wire limit is the
 median of `all-to-all` on the same machines, minutes apart: 171 to 175 MB/s a node, and anywhere from

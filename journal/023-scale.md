@@ -1,4 +1,10 @@
-# 023: What terabytes showed
+# 023: What runs of terabytes showed: false stragglers and slow takeovers
+
+Subsystem: The shuffle, and its speed
+
+Kind: measurement
+
+Status: partly superseded by [080](080-one-straggler-rule.md)
 
 The figures are in [docs/scale.md](../docs/scale.md). These are the things that only showed there.
 

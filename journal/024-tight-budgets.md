@@ -1,4 +1,6 @@
-# 024: Budgets that were refused without need
+# 024: Lowering the least memory that a job needs
+
+Subsystem: Memory and disk budgets
 
 **The problem.** Asked for year x 75 x 75 tiles under the small budgets that force a spill, `plan`
 refused jobs that should fit. These are the least `--memory` that it named for 150 x 150 on four nodes.

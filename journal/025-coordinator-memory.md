@@ -1,4 +1,6 @@
-# 025: The coordinator's memory
+# 025: Bounding the coordinator's memory: jobs are planned in a subprocess
+
+Subsystem: Memory and disk budgets
 
 All figures are from a busy shared machine, at a load average of 75 to 280 on 32 cores.
 

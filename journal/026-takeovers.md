@@ -1,4 +1,6 @@
-# 026: What a takeover costs, and how jobs end
+# 026: What a change of coordinator costs, and how jobs end
+
+Subsystem: Lost nodes, stragglers and coordinators
 
 **Committed years seemed lost** for half a minute after a takeover on a full cluster (023). Reading the
 manifests at the coordinator would have been quickest, but they are large, and one may not be published

@@ -1,4 +1,6 @@
-# 028: Squeezed parcels
+# 028: Bit-packing the blocks that are sent
+
+Subsystem: The shuffle, and its speed
 
 ## The problem
 

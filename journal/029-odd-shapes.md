@@ -1,4 +1,8 @@
-# 029: Odd shapes and other people's archives
+# 029: Unusual chunk shapes, and archives that xarray wrote
+
+Subsystem: The shuffle, and its speed
+
+Kind: measurement
 
 **The problem.** Everything had been tuned on tiles of 75 x 75. We asked for other shapes, and compared
 some forty archives written by xarray, in both Zarr formats, with xarray's own answers.

@@ -1,4 +1,8 @@
-# 030: A hundred machines, and a gang as wide as all of them
+# 030: Runs on 100 machines, and gangs as wide as the cluster
+
+Subsystem: The shuffle, and its speed
+
+Kind: measurement
 
 All on one-core VMs, whose speeds differ by up to a factor of two. Figures are MB/s of input for each machine.
 

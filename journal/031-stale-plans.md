@@ -1,4 +1,6 @@
-# 031: A plan that is older than its source
+# 031: Noticing that a source's metadata changed after its job was planned
+
+Subsystem: Plans and the planner
 
 **The problem.** To keep the coordinator within its memory, a job is planned once and its record holds the plan
 ([025](025-coordinator-memory.md)). Until then a successor planned again and compared, which happened to notice a source

@@ -1,4 +1,8 @@
-# 032: Child processes within the budget
+# 032: Counting subprocesses in a node's memory budget
+
+Subsystem: Memory and disk budgets
+
+Status: partly superseded by [763](bugs/763-a-planner-on-a-small-node.md)
 
 **The problem.** Jobs are planned in child processes ([025](025-coordinator-memory.md)), two to eight at once, and no budget counted
 them. A user's could take 256 MiB and the operator's anything: a node of 48 MiB planned from a coordinate chunk of 64 MB.

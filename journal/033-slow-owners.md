@@ -1,4 +1,8 @@
-# 033: Slow, or only slower
+# 033: Healthy owners were taken for stragglers
+
+Subsystem: Lost nodes, stragglers and coordinators
+
+Status: superseded by [080](080-one-straggler-rule.md)
 
 ## The problem
 

@@ -1,4 +1,8 @@
-# 034: Finding an input that kills its readers
+# 034: Finding an input chunk that crashes its readers
+
+Subsystem: Lost nodes, stragglers and coordinators
+
+Status: partly superseded by [075](075-blame-and-patience.md) and [1361](1361-decoding-in-a-child-process.md)
 
 ## The problem
 

@@ -1,4 +1,8 @@
-# 035: How short the slowest twentieth can be
+# 035: The least possible 95th percentile of waiting time
+
+Subsystem: Scheduling and sharing a cluster
+
+Kind: measurement
 
 ## The problem
 

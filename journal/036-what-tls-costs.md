@@ -1,4 +1,8 @@
-# 036: What TLS costs, again
+# 036: What TLS costs
+
+Subsystem: The shuffle, and its speed
+
+Kind: measurement
 
 ## The problem
 

@@ -1,4 +1,8 @@
-# 037: Where the cycles went
+# 037: A CPU profile of the quantile kernels
+
+Subsystem: The shuffle, and its speed
+
+Kind: measurement
 
 ## The problem
 

@@ -1,4 +1,6 @@
-# 038: Fewer bytes, in fewer frames
+# 038: Fewer bytes and fewer frames on 128 machines
+
+Subsystem: The shuffle, and its speed
 
 ## The problem
 

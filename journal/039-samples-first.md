@@ -1,4 +1,8 @@
-# 039: The owner that never got its cut-offs made
+# 039: Owners that were too busy to compute their quantile bounds
+
+Subsystem: The shuffle, and its speed
+
+Status: partly superseded by [1302](1302-pacing-a-wide-gang.md)
 
 ## The problem
 

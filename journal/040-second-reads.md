@@ -1,4 +1,10 @@
-# 040: Bytes served twice, and what a lost node costs
+# 040: Why the store served extra bytes, and what a lost node costs
+
+Subsystem: The shuffle, and its speed
+
+Kind: measurement
+
+Status: partly superseded by [1320](1320-recovery-without-a-barrier.md)
 
 All figures are from one **very busy** machine (a load of 25 to 200), in network namespaces. None of this was run on VMs here.
 

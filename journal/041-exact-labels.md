@@ -1,4 +1,6 @@
-# 041: Exact labels
+# 041: Exact labels: time units, integers above 2^53, and calendars
+
+Subsystem: Selections, labels and coordinates
 
 ## The problem
 

@@ -1,4 +1,8 @@
-# 042: Codecs, masks, and integers that float64 cannot hold
+# 042: Delta and Fletcher-32 codecs, masks, and integers above 2^53
+
+Subsystem: Zarr, codecs and CF conventions
+
+Status: partly superseded by [071](071-conventions-before-peers.md)
 
 ## The problem
 

@@ -1,4 +1,6 @@
-# 044. Manifests that users can forge, and sources that grow
+# 044: Limits on forged manifests, and resuming after a source has grown
+
+Subsystem: Sources that change, resuming and upgrades
 
 ## Limits come from the plan
 

@@ -1,4 +1,8 @@
-# 045: One retry budget, clean exits, and unequal nodes
+# 045: One retry budget, clean exits, and nodes of unequal size
+
+Subsystem: Lost nodes, stragglers and coordinators
+
+Status: partly superseded by [1360](1360-one-deadline-without-net-progress.md)
 
 ## The problems
 

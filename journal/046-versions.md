@@ -1,4 +1,8 @@
-# Versions for the protocol and the stored formats
+# 046: Versions for the protocol and the stored formats
+
+Subsystem: Sources that change, resuming and upgrades
+
+Status: partly superseded by [1191](1191-what-an-upgrade-keeps.md)
 
 **Problem.** An outside check of 60cf308 upgraded a cluster from 6ea3408 with one job open. The new coordinator
 logged "missing field `arrival`" for ever, and served nothing. The two builds also joined one cluster without a word.

@@ -1,4 +1,8 @@
-# A CLUSTER that is damaged, full, or without nodes
+# 047: A CLUSTER folder that is damaged, full, or without nodes
+
+Subsystem: Lost nodes, stragglers and coordinators
+
+Status: partly superseded by [077](077-one-account-for-each-volume.md), [1191](1191-what-an-upgrade-keeps.md)
 
 **Problems,** from an outside check of 60cf308:
 

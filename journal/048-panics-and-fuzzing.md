@@ -1,4 +1,6 @@
-# 048: A panic fails one job, and users' bytes are fuzzed
+# 048: A panic fails one job, and parsers of users' bytes are fuzzed
+
+Subsystem: Security, permissions and credentials
 
 ## The problem
 

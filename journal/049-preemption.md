@@ -1,4 +1,6 @@
-# 049: Long jobs yield
+# 049: Preemption: long jobs give way to short ones
+
+Subsystem: Scheduling and sharing a cluster
 
 ## The problem
 

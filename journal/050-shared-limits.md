@@ -1,4 +1,6 @@
-# 050: Limits that users share, and two requests for one DEST
+# 050: Limits that users share, and two equal requests for one DEST
+
+Subsystem: Scheduling and sharing a cluster
 
 ## The problem
 

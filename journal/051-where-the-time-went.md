@@ -1,4 +1,6 @@
-# 051 Where a job's time went
+# 051: Reporting where a job's time went
+
+Subsystem: Running and watching a cluster
 
 **Problem.** A job said how many bytes it had moved, and nothing of why it took as long as it did. The
 one hint, `waiting_for`, shows any wait of over 100 ms that is going on, even one that is hidden behind

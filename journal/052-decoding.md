@@ -1,4 +1,6 @@
-# 052: Decoding at the libraries' speed
+# 052: Faster decoding of Blosc and zstd, by reusing buffers
+
+Subsystem: The shuffle, and its speed
 
 ## The problem
 

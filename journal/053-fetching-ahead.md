@@ -1,4 +1,6 @@
-# 053: Fetching ahead of decoding
+# 053: Prefetching chunks, with a congestion window for each bucket
+
+Subsystem: The shuffle, and its speed
 
 ## The problem
 

@@ -1,4 +1,6 @@
-# 054: A mean that is faster than a percentile
+# 054: Making a mean faster than a percentile
+
+Subsystem: The shuffle, and its speed
 
 ## The problem
 

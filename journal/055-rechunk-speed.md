@@ -1,5 +1,7 @@
 # 055: A rechunk's time and memory
 
+Subsystem: The shuffle, and its speed
+
 ## The problem
 
 A plain rechunk was 3.1 times as fast as Dask, where 5 is wanted, and held as much memory as Dask, where half is wanted

@@ -1,4 +1,6 @@
-# 056: Rechunk tiles that are larger than memory
+# 056: Streaming rechunk tiles that are larger than memory
+
+Subsystem: The shuffle, and its speed
 
 ## The problem
 

@@ -1,4 +1,8 @@
-# 057: A request is a logical plan
+# 057: A request is a graph of operators, not a list of options
+
+Subsystem: Plans and the planner
+
+Status: partly superseded by [092](092-a-plan-that-runs.md)
 
 ## The problem
 

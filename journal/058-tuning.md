@@ -1,4 +1,8 @@
-# 058: Tuning constants that a benchmark can override
+# 058: Every tuning constant as a setting
+
+Subsystem: Running and watching a cluster
+
+Status: superseded by [100](100-few-settings.md)
 
 ## The problem
 

@@ -1,4 +1,8 @@
-# 059: The runtime apart from the shuffle, and what could not be removed
+# 059: Separating the runtime crate from the shuffle
+
+Subsystem: Code structure, packaging and documents
+
+Status: partly superseded by [763](bugs/763-a-planner-on-a-small-node.md)
 
 ## The problem
 

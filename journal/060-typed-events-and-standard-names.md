@@ -1,4 +1,6 @@
-# 060: Typed events, tests that had been loosened, and standard names
+# 060: Typed events in place of log text, and the table of renamed terms
+
+Subsystem: Code structure, packaging and documents
 
 ## Tests that matched log text
 

@@ -1,5 +1,7 @@
 # 061: One registry of reductions
 
+Subsystem: Reductions, expressions and climate indices
+
 ## The problem
 
 The simplest new reduction needed edits in seven files of four crates and in Python. It could have no parameter, no second input, no

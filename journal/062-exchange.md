@@ -1,4 +1,6 @@
-# 062: An interface between the shuffle and what it computes
+# 062: The interface between the shuffle and a reduction
+
+Subsystem: Reductions, expressions and climate indices
 
 ## The problem
 

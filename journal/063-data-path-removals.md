@@ -1,4 +1,10 @@
-# 063: Five mechanisms on the data path, measured again
+# 063: Five optimisations of the data path, each switched off
+
+Subsystem: The shuffle, and its speed
+
+Kind: measurement
+
+Status: superseded by [1301](1301-the-readers-log.md)
 
 A review listed five mechanisms whose gain had never been shown. We put a switch on each in a build of 53f8844, and ran the variants
 in turn on one **busy** machine (32 cores, a load of 25 to 50), so the figures are CPU seconds of all nodes and bytes, not wall time.

@@ -1,4 +1,6 @@
-# 064: One scan, several branches
+# 064: A mean and several quantiles share one scan
+
+Subsystem: Reductions, expressions and climate indices
 
 ## The problem
 

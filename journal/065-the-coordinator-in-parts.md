@@ -1,4 +1,8 @@
-# 065: The coordinator in parts, a simpler queue, and two things that could not go
+# 065: Splitting the coordinator into parts, and a simpler queue
+
+Subsystem: Code structure, packaging and documents
+
+Status: partly superseded by [1440](1440-one-job-ages-at-a-time.md)
 
 ## The problem
 

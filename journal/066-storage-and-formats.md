@@ -1,4 +1,6 @@
-# 066: Storage apart from formats, and planning inside the simulation
+# 066: Separating storage from file formats
+
+Subsystem: Zarr, codecs and CF conventions
 
 ## The problem
 

@@ -1,4 +1,6 @@
-# 067: A result serves every request that it contains
+# 067: Serving a request from a cached result that contains it
+
+Subsystem: Caches and reuse
 
 ## The problem
 

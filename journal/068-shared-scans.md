@@ -1,4 +1,8 @@
-# 068: Shared scans
+# 068: Shared scans: several jobs on one read of the input
+
+Subsystem: Caches and reuse
+
+Status: superseded by [088](088-shared-scans-go.md)
 
 ## The problem
 

@@ -1,4 +1,8 @@
-# 069. Input chunks on the nodes' disks
+# 069: The local cache of input chunks
+
+Subsystem: Caches and reuse
+
+Status: partly superseded by [1462](1462-regions-from-pieces-in-the-local-cache.md)
 
 ## The problem
 

@@ -1,4 +1,10 @@
-# 070: Forty users, one archive
+# 070: The benchmark of forty users on one archive
+
+Subsystem: Scheduling and sharing a cluster
+
+Kind: measurement
+
+Status: partly superseded by [101](101-two-days-on-one-archive.md), [1981](1981-the-coordinator-asks-the-caches.md)
 
 ## The problem
 

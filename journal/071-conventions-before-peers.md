@@ -1,4 +1,8 @@
-# 071: The conventions come before the peers
+# 071: Masks follow the CF conventions where xarray does not
+
+Subsystem: Zarr, codecs and CF conventions
+
+Status: partly superseded by [1120](1120-valid-range-masks-good-data.md)
 
 ## The problem
 

@@ -1,4 +1,6 @@
-# 072: Libraries or our own code
+# 072: Which libraries we use for LZ4, hashes and Blosc, and what we write ourselves
+
+Subsystem: Zarr, codecs and CF conventions
 
 ## The problem
 

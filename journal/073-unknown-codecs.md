@@ -1,4 +1,6 @@
-# 073: Unknown codecs
+# 073: Which codecs are left to zarrs
+
+Subsystem: Zarr, codecs and CF conventions
 
 ## The problem
 

@@ -1,4 +1,6 @@
-# 074. Files whose bytes change under one timestamp
+# 074: Files whose bytes change under one timestamp, and `--settle-time`
+
+Subsystem: Sources that change, resuming and upgrades
 
 ## The problem
 

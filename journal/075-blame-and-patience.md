@@ -1,4 +1,8 @@
-# 075. Two conclusions that were drawn too early
+# 075: Trial reads before a chunk is blamed for crashes, and waiting for a slow cache
+
+Subsystem: Lost nodes, stragglers and coordinators
+
+Status: superseded by [1361](1361-decoding-in-a-child-process.md)
 
 ## Crashes blamed healthy chunks
 

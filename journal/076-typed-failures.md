@@ -1,4 +1,6 @@
-# 076. An error is a typed value from the node to Python
+# 076: Errors are typed values from the node to Python
+
+Subsystem: The Python client and the command line
 
 ## The problem
 

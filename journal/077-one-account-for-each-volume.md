@@ -1,4 +1,6 @@
-# One account for each volume
+# 077: Caches, spill and records share one account of each volume's space
+
+Subsystem: Memory and disk budgets
 
 **Problems,** from an outside check of 238e92f. Each writer had a budget of its own, and only the result cache looked at the disk (journal 047).
 

@@ -1,4 +1,6 @@
-# Readers and owners get their own contexts
+# 078: Separate contexts for readers and owners, to end import cycles
+
+Subsystem: Code structure, packaging and documents
 
 **Problem,** from an independent reading of 238e92f. 17 files of `shuffle` imported each other in a circle. `AttemptContext` had 17 public fields, and knew the
 reader's `CachedFetch` and the owner's `StreamMemory`, while every file of both knew it. `config` took its sizes from `owner`. So no part could be read first.

@@ -1,4 +1,8 @@
-# 080: One rule for stragglers
+# 080: One rule for stragglers, in place of six
+
+Subsystem: Lost nodes, stragglers and coordinators
+
+Status: partly superseded by [185](185-whose-link-is-slow.md)
 
 ## The problem
 

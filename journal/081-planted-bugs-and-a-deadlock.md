@@ -1,4 +1,8 @@
-# 081: Planted bugs, and a deadlock that no test held
+# 081: Mutation tests of the simulation, and a deadlock that no test caught
+
+Subsystem: Tests, simulation and outside checks
+
+Status: partly superseded by [177](177-planted-bugs-in-every-run.md)
 
 ## The problem
 

@@ -1,4 +1,8 @@
-# 082: Tests on a busy machine
+# 082: Tests that depend on the machine's load
+
+Subsystem: Tests, simulation and outside checks
+
+Status: partly superseded by [117](117-bytes-under-load.md)
 
 ## The problem
 

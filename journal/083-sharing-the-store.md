@@ -1,4 +1,8 @@
-# 083. The first job gets the store
+# 083: Giving the first job the store's bandwidth
+
+Subsystem: Scheduling and sharing a cluster
+
+Status: partly superseded by [1441](1441-long-jobs-pause-their-reads-on-every-node.md)
 
 ## The problem
 

@@ -1,4 +1,6 @@
-# 084. What a job costs
+# 084: Estimating a job's cost for the queue
+
+Subsystem: Scheduling and sharing a cluster
 
 ## The problem
 

@@ -1,4 +1,10 @@
-# 085. Each older mechanism off, and a window that stuck
+# 085: Each priority mechanism switched off, and a request window that stuck
+
+Subsystem: Scheduling and sharing a cluster
+
+Kind: measurement
+
+Status: partly superseded by [1441](1441-long-jobs-pause-their-reads-on-every-node.md)
 
 ## The problem
 

@@ -1,4 +1,6 @@
-# 088: Shared scans are deleted
+# 088: Why shared scans were deleted
+
+Subsystem: Caches and reuse
 
 ## The problem
 

@@ -1,4 +1,6 @@
-# 089: Precomputed statistics
+# 089: Precomputed statistics of declared archives
+
+Subsystem: Caches and reuse
 
 ## The problem
 

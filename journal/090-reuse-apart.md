@@ -1,4 +1,6 @@
-# 090: Answering from the cache leaves the shuffle
+# 090: Moving cache hits out of the shuffle crate
+
+Subsystem: Caches and reuse
 
 `shuffle/src/cached/` knew about quantiles, in a crate that should know no reduction. It is now the crate `reuse` (86abeea).
 

@@ -1,4 +1,6 @@
-# 092. A plan that runs: schemas, stages, and a hash of the pipeline
+# 092: Schemas of operators, stages, and the hash by which a job resumes
+
+Subsystem: Plans and the planner
 
 ## The problem
 

@@ -1,4 +1,6 @@
-# 093. Stages that read other stages
+# 093: Jobs of several stages, and where their intermediate results are stored
+
+Subsystem: Plans and the planner
 
 ## The problem
 

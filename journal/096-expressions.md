@@ -1,5 +1,9 @@
 # 096: Expressions in float64, and comparisons in NumPy's precision
 
+Subsystem: Reductions, expressions and climate indices
+
+Status: superseded by [262](262-one-precision-for-each-value.md)
+
 [Journal 262](262-one-precision-for-each-value.md) has replaced this choice of precision.
 
 **The problem.** Values are to be computed in float64, with the same bits everywhere. But xarray computes float32 input in float32, and

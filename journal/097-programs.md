@@ -1,4 +1,6 @@
-# 097: Branches and tile operations are one exchange
+# 097: Several groupings and tile operations in one exchange
+
+Subsystem: Plans and the planner
 
 **The problem.** A task had one grouping and wrote what its exchange made. A yearly mean beside a monthly maximum, or a quantile of daily means, needs more.
 

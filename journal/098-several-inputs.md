@@ -1,4 +1,6 @@
-# 098: Several inputs: boxes, a fold, and a join
+# 098: Formulas of several variables that are chunked differently
+
+Subsystem: Plans and the planner
 
 **The problem.** `hypot(u, v)` needs the same elements of two arrays in one place, and they may be chunked differently. Each must be read once.
 

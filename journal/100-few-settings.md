@@ -1,4 +1,6 @@
-# 100: A few settings, passed in
+# 100: Only a few settings, passed as arguments
+
+Subsystem: Running and watching a cluster
 
 ## The problem
 

@@ -1,6 +1,8 @@
-# 1000: Late and repeated requests in a bucket are harmless
+# 1000: Late and repeated requests in a bucket: every write is an upload that a deletion revokes
 
-Supersedes [682](682-stopping-a-publisher.md), [686](686-a-gateways-error.md), [920](920-copies-under-a-record.md), [922](922-deletes-by-etag-on-s3.md), [925](925-an-answered-error.md) and [926](926-a-stopped-coordinators-copies.md),
+Subsystem: Deleting and overwriting
+
+Supersedes [682](bugs/682-stopping-a-publisher.md), [686](bugs/686-a-gateways-error.md), [920](920-copies-under-a-record.md), [922](922-deletes-by-etag-on-s3.md), [925](bugs/925-an-answered-error.md) and [926](bugs/926-a-stopped-coordinators-copies.md),
 and [200](200-late-deletes.md) for every bucket that can delete by version.
 
 **The problem.** A delete or a copy that arrived late struck the next result, or a file that a user had restored. Version 0.6.0 counted the requests without an answer and kept DEST closed while there were any.

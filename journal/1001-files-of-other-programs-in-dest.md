@@ -1,6 +1,8 @@
 # 1001: A job replaces, and `delete` removes, no file of another program
 
-Supersedes [691](691-files-that-come-while-a-job-runs.md).
+Subsystem: Deleting and overwriting
+
+Supersedes [691](bugs/691-files-that-come-while-a-job-runs.md).
 
 **The problem.** Publishing replaced what lay at a key, and deleting removed it by name. Two tests were expected to fail. 691 rejected the fix because NFS cannot rename without replacing, and because a deletion would have to read everything.
 It overlooked `link`, and that a file can be known without being read.

@@ -1,5 +1,9 @@
 # 1002: A claim that comes back, a marker that stays, and an old file that arrives late
 
+Subsystem: Deleting and overwriting
+
+Status: partly superseded by [1003](1003-a-claim-is-written-only-once.md)
+
 Follows up "What remains" in [1000](1000-late-requests-in-buckets.md).
 
 **The seeds had moved.** 9242 and 91077 no longer failed, with nothing fixed: any added request shifts all later draws. A new search of the seeds up to 100,000 found the marker again (85605), and not the other.

@@ -1,4 +1,6 @@
-# 1003: A late or repeated request no longer brings a deleted claim back
+# 1003: A claim is written by a request that succeeds only once
+
+Subsystem: Deleting and overwriting
 
 Supersedes the last two points of "What remains" in [1002](1002-leftovers-of-a-deleted-result.md).
 

@@ -1,4 +1,8 @@
-# 101: Two days on one archive
+# 101: The benchmark of two days on one archive, and three bugs that it found
+
+Subsystem: Scheduling and sharing a cluster
+
+Kind: measurement
 
 ## The problem
 

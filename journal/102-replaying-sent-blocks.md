@@ -1,5 +1,9 @@
 # 102: Readers replay what they sent to a lost owner
 
+Subsystem: Lost nodes, stragglers and coordinators
+
+Status: superseded by [1301](1301-the-readers-log.md)
+
 ## The problem
 
 An owner holds a slice of every input that has been read. A compressed chunk of the whole globe cannot be read in part, so one lost node of 16 cost

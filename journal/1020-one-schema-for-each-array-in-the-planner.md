@@ -1,4 +1,6 @@
-# 1020: One schema for each array in the planner
+# 1020: One schema for each array in the planner: dimensions, their order, and coordinates
+
+Subsystem: Plans and the planner
 
 **The problem.** Three places decided an array's labels: binding knew the axes, the Zarr writer guessed which of the source's coordinates
 "lie along no reduced dimension", and Python's `Form` patched the result after reading it. So a store differed from `compute()`, and each

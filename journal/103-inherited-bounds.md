@@ -1,4 +1,6 @@
-# 103: Proving a quantile from another owner's blocks
+# 103: Proving a quantile from blocks that a lost owner's bounds had filtered
+
+Subsystem: Lost nodes, stragglers and coordinators
 
 ## The problem
 

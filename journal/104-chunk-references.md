@@ -1,4 +1,8 @@
-# 104. Chunks as references into NetCDF files
+# 104: Reading NetCDF chunks as byte ranges of the files
+
+Subsystem: NetCDF, GRIB, Kerchunk and Icechunk sources
+
+Status: partly superseded by [120](120-tables-of-references.md), [123](123-the-index-cache.md)
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # 1040: Static variables, the order of variables, and read-only coordinates in a lazy Dataset
 
+Subsystem: The Python client and the command line
+
 **The problem.** Scripts that ran the same code on xarray and on Gridshift found four silent differences. `"level" in ds` was false. Variables were
 sorted by name. `ds.lon.values[...] -= 360` was accepted and ignored. A request that named `time` dropped the land mask.
 

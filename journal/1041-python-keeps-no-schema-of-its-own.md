@@ -1,5 +1,7 @@
 # 1041: Python keeps no schema of its own: `Form` is replaced by the planner's schema and `relabel`
 
+Subsystem: The Python client and the command line
+
 **The problem.** Python's `Form` had ten fields, was used in 18 files, and reshaped each result after reading it. So `xarray.open_zarr` showed something else than
 `compute()`, and nine cases of coordinates were expected failures. [Journal 1020](1020-one-schema-for-each-array-in-the-planner.md) gives the planner the whole schema. This is Python's half.
 It supersedes journals 672, 675 and 703.

@@ -1,5 +1,7 @@
 # 1042: Variables without dimensions, unreadable variables, and indexes made of auxiliary coordinates
 
+Subsystem: Selections, labels and coordinates
+
 **The problem.** Three things were lost with at most a warning: a variable such as CESM's `P0`, a variable that Python could not read, and a change of the coordinate
 that `swap_dims` or `expand_dims` had made an index.
 

@@ -1,4 +1,8 @@
-# 105. Joining files that differ
+# 105: Joining NetCDF files that differ in packing, chunks and times
+
+Subsystem: NetCDF, GRIB, Kerchunk and Icechunk sources
+
+Status: partly superseded by [303](bugs/303-repeated-steps-are-compared.md), [317](bugs/317-default-fill-value-in-integers.md), [1142](1142-a-variable-that-some-files-lack.md)
 
 ## The problem
 

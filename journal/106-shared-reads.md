@@ -1,4 +1,6 @@
-# 106: Waiting jobs share a read
+# 106: Waiting jobs share one read, through precomputed statistics
+
+Subsystem: Caches and reuse
 
 ## The problem
 

@@ -1,4 +1,6 @@
-# 1060. A role for each axis, and `coarsen`
+# 1060: Grouping any axis: a role for each axis, and `coarsen`
+
+Subsystem: Plans and the planner
 
 ## The problem
 

@@ -1,4 +1,6 @@
-# 1061. Tile footprints, and rolling windows with a halo
+# 1061: Tile footprints, and rolling windows with a halo
+
+Subsystem: Plans and the planner
 
 Supersedes the rule that a rolling window holds whole series, and the whole tiles of [journal 161](161-a-bootstrap-that-stores-no-days.md) for such windows.
 

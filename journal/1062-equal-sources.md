@@ -1,4 +1,6 @@
-# 1062. Equal sources in the planner, the catalog and the cache
+# 1062: Equal sources in the planner, the catalog and the cache
+
+Subsystem: Plans and the planner
 
 Changes [journal 136](136-operands.md), which made further sources beside a privileged first one.
 

@@ -1,4 +1,6 @@
-# 107: The time of the whole test suite
+# 107: Shortening the test suite
+
+Subsystem: Tests, simulation and outside checks
 
 ## The problem
 

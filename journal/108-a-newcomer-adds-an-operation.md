@@ -1,4 +1,8 @@
-# 108. A newcomer adds an operation
+# 108: A newcomer adds `cumsum` and `rolling`, to test the design and the guide
+
+Subsystem: Code structure, packaging and documents
+
+Kind: measurement
 
 To test the design and [the guide](../docs/extending.md), an engineer who had only the repository added two operations.
 

@@ -1,5 +1,9 @@
 # 1080: The planner's recipe, or `series=`, decides which NetCDF files form a series
 
+Subsystem: NetCDF results
+
+Status: partly superseded by [1200](1200-baseline-values-in-a-netcdf-series.md)
+
 **Problem.** Files under one `NAME_{year}.nc` are joined by `open_mfdataset`, so they must be one computation. 0.6.0 decided that with 431 lines of Python
 (`identity.py`, `sources.py`) and `udf/method.py`. They analysed the plan a second time, knew CMIP's attribute names, compared samples of two sources, and took any whole
 number near the year for a date. It still joined a baseline that had grown, if a function or one long period took it, and two models without names. It also

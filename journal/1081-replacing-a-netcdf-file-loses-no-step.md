@@ -1,5 +1,9 @@
 # 1081: Replacing a NetCDF file loses no step, unless the user asked for that file
 
+Subsystem: NetCDF results
+
+Status: partly superseded by [1200](1200-baseline-values-in-a-netcdf-series.md)
+
 **Problem.** A loop over years with `closed="right"` left one day of 365 in each file. Writing December erased January to November. The same command on a source that had lost
 months replaced the old result without `--overwrite`. Nothing compared the old file with the new one, and `to_netcdf` overwrote by default, even files that the user had never named.
 

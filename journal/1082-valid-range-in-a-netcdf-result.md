@@ -1,5 +1,9 @@
 # 1082: A valid range erases no value of a NetCDF result
 
+Subsystem: NetCDF results
+
+Status: partly superseded by [1202](1202-valid-range-in-floats-and-in-copies.md)
+
 **Problem.** The writer stored every value outside a valid range as `_FillValue`, so that xarray, netCDF4 and CDO would agree (300). A file in degrees Celsius that still had its range in kelvin
 was copied as all missing.
 

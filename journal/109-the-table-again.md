@@ -1,4 +1,8 @@
-# 109: The table again, with Dask's fastest sort
+# 109: The comparison with Dask, repeated with its fastest sort
+
+Subsystem: The shuffle, and its speed
+
+Kind: measurement
 
 ## The problem
 

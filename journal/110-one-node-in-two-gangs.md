@@ -1,4 +1,8 @@
-# 110: Wide gangs, and the node that was in two of them
+# 110: Wide gangs on 254 machines, slowed by a node that was in two of them
+
+Subsystem: The shuffle, and its speed
+
+Kind: measurement
 
 ## The problem
 

@@ -1,4 +1,6 @@
-# A function's earlier result is current only under the same `version=`
+# 1100: A function's earlier result is current only under the same `version=`
+
+Subsystem: Users' functions
 
 Supersedes the fingerprint of journals 142 and 350, the named files of 790 and 793, and the method hash of 930.
 

@@ -1,4 +1,8 @@
-# A function's settings and environment variables: a fresh process, `setup=`, and refusals
+# 1101: A function's settings and environment variables: a fresh process, `setup=`, and refusals
+
+Subsystem: Users' functions
+
+Status: partly superseded by [1201](1201-edits-of-common-packages.md)
 
 Supersedes journal 721, and the sending of state in 932.
 

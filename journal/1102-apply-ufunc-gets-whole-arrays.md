@@ -1,4 +1,8 @@
-# `apply_ufunc` gets whole arrays unless the user allows cutting
+# 1102: `apply_ufunc` gets whole arrays unless the user allows cutting
+
+Subsystem: Users' functions
+
+Status: partly superseded by [1201](1201-edits-of-common-packages.md)
 
 ## The problem
 

@@ -1,5 +1,9 @@
 # 112: Why machines of eight cores idled
 
+Subsystem: The shuffle, and its speed
+
+Kind: measurement
+
 ## The problem
 
 On 8 VMs of eight cores, a p90 of two years left the cores 40 to 50% idle. Samples of each second showed three causes.

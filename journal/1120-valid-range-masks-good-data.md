@@ -1,4 +1,8 @@
-# 1120: A valid range that xarray left behind masked good data
+# 1120: `valid_range`: values outside it fail a job unless the user chooses
+
+Subsystem: Zarr, codecs and CF conventions
+
+Status: partly superseded by [1202](1202-valid-range-in-floats-and-in-copies.md)
 
 **How it showed.** A file that xarray had converted from kelvin to Celsius read as all NaN, with status 0. So did floats that xarray had unpacked,
 which kept the range of the packed integers. A range that was only partly outdated gave a maximum that was 3 K too low.

@@ -1,8 +1,10 @@
-# 1121: An xarray object pins its labels in the scan
+# 1121: An xarray object is a snapshot: its labels are pinned in the plan
+
+Subsystem: xarray objects as sources
 
 **How it showed.** A saved plan of `source(ds.sel(time="2011"))`, of a store that held only that year, took in 2012 once that was appended.
 
-**Cause.** Nothing tells such a selection from none. Journal [796](796-a-selection-that-kept-everything.md) therefore looked at the source again before each plan,
+**Cause.** Nothing tells such a selection from none. Journal [796](bugs/796-a-selection-that-kept-everything.md) therefore looked at the source again before each plan,
 and added a cut only if the labels had changed. A plan that was saved before the change had no cut.
 
 **Options.** Two selects for each dimension, always, would triple the operators, of which a plan may have 256. Keeping the second look, and pinning only saved plans,

@@ -1,4 +1,6 @@
-# 1122: A lost label of a Zarr store reads as 0
+# 1122: When an absent chunk of Zarr labels may be read as 0
+
+Subsystem: Zarr, codecs and CF conventions
 
 **The problem.** zarr does not store a chunk that holds only the fill value, which for integers is 0, and a store does not record whether it was written with `write_empty_chunks`.
 So the store with member 0, and the store with member 7 that has lost that chunk, are the same bytes. So are the labels 0, 7, 11, 20 in chunks of one, and 2, 7, 11, 20 without the first chunk.

@@ -1,5 +1,7 @@
 # 1123: `units_metadata`, and the cell method of a quantile
 
+Subsystem: Reductions, expressions and climate indices
+
 **How it showed.** A standard deviation kept `units_metadata: "temperature: on_scale"`, so a reader that converts it to Celsius subtracts 273.15. Counts kept it too, where CF forbids it.
 `quantile`, `covariance` and `correlation` are not among the cell methods of CF's appendix E, so checkers reject them.
 

@@ -1,4 +1,8 @@
-# 113: What 21,000 new seeds found
+# 113: 21,000 new seeds: a deadlock, and a time limit that was too short
+
+Subsystem: Tests, simulation and outside checks
+
+Kind: measurement
 
 The simulation ran 21,000 seeds from 1,000,000 on, of all eight kinds, on 16 VMs of eight cores at 90587fa2. The tests' own seeds had passed.
 

@@ -1,5 +1,7 @@
 # 1141: Bytes that could hold a lost GRIB message or NetCDF record are refused
 
+Subsystem: NetCDF, GRIB, Kerchunk and Icechunk sources
+
 Supersedes 770, 771, 777 and 811, and the first two cases of 769.
 
 **The problem.** Zeros in place of a GRIB message, and records that a killed writer left uncounted, look like padding. Four entries each added a guess: holes in the labels,

@@ -1,5 +1,7 @@
 # 1142: A variable that some files lack, or that changes its edition of GRIB
 
+Subsystem: NetCDF, GRIB, Kerchunk and Icechunk sources
+
 **The problem.** Each variable is joined from the files that have it (journal 105). A year whose file lacked the variable vanished, so `rolling` joined the years
 on either side, where xarray has NaN. In GRIB the same happened when the edition changed, because the later fields got another name.
 

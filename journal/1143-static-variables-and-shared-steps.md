@@ -1,5 +1,7 @@
 # 1143: Static variables of several files are kept, and a shared step must agree
 
+Subsystem: NetCDF, GRIB, Kerchunk and Icechunk sources
+
 Supersedes the exception in 303.
 
 **The problem.** A land mask that every file repeats was left out, with a warning. And where one file ended with the step that began the next, the earlier value won, with a warning.

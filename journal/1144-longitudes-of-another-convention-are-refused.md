@@ -1,5 +1,7 @@
 # 1144: A box of longitudes in another convention is refused
 
+Subsystem: Selections, labels and coordinates
+
 Supersedes the warning of 480 and 563.
 
 **The problem.** `lon=-10..30` on a grid from 0 to 360 gave 0 to 30, with a warning. `nearest:-70` gave 0, with none.

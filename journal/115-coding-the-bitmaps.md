@@ -1,4 +1,6 @@
-# 115: Coding the bitmaps, and where the bytes really were
+# 115: Compressing a quantile's bitmaps, and what else it sends
+
+Subsystem: The shuffle, and its speed
 
 ## The problem
 

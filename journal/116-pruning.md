@@ -1,4 +1,8 @@
-# 116: The start: owners prune what they hold
+# 116: Owners drop the values that new quantile bounds exclude
+
+Subsystem: The shuffle, and its speed
+
+Status: partly superseded by [1402](1402-the-owners-roofline.md)
 
 ## The problem
 

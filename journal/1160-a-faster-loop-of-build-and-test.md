@@ -1,4 +1,6 @@
-# 1160: A development profile, `make check`, and one binary of simulation tests
+# 1160: A faster loop of building and testing
+
+Subsystem: Tests, simulation and outside checks
 
 **Problem.** The only profile had LTO, so any Rust edit cost a minute or more before a Python test. Eleven binaries of simulation tests each linked the engine.
 Outside CI the property tests drew new cases, so `make test` could fail from a fresh clone.

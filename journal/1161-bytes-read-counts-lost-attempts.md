@@ -1,7 +1,9 @@
 # 1161: `bytes_read` counts what lost attempts and lost members read
 
+Subsystem: Lost nodes, stragglers and coordinators
+
 **Problem.** After all 8 nodes were stopped at 80% of a year and started again, the store had served the input 1.88 times, and the job reported 1.00.
-Recovery is to be measured with that figure, so it must be right first. It supersedes [820](820-reads-lost-with-a-coordinator.md).
+Recovery is to be measured with that figure, so it must be right first. It supersedes [820](bugs/820-reads-lost-with-a-coordinator.md).
 
 **Causes.** There were three, and the first guess named only the first.
 

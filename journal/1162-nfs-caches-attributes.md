@@ -1,5 +1,7 @@
 # 1162: NFS caches `stat`, so a corrected source could look unchanged
 
+Subsystem: Sources that change, resuming and upgrades
+
 **Problem.** A file's version is its size, inode and times. Leaders took those from `stat` by path, which NFS answers from a cache for up to a minute.
 A rerun or a cached result could then give the values from before a correction that another machine had made. Readers were safe: they open the file, which asks the server.
 

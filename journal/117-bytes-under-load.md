@@ -1,4 +1,6 @@
-# 117: Bytes that depended on the machine's load
+# 117: Late quantile bounds made a busy machine send more bytes
+
+Subsystem: The shuffle, and its speed
 
 ## The problem
 

@@ -1,4 +1,6 @@
-# 1180: Runs across gaps in time
+# 1180: Spells (`longest_run`, `count_runs`) end at gaps in time
+
+Subsystem: Reductions, expressions and climate indices
 
 **The problem.** `longest_run`, `count_runs` and `count_in_runs` counted by position. After June to August of five years were selected, the longest run of
 true values was 460 days, and not 92. So it was after `where(drop=True)`, and in a source with missing days. The reference said so, and nothing else did.

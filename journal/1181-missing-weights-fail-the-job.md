@@ -1,4 +1,6 @@
-# 1181: Missing weights fail the job
+# 1181: Missing weights fail a weighted statistic
+
+Subsystem: Reductions, expressions and climate indices
 
 **The problem.** xarray raises an error for weights with NaN. Gridshift did so for an xarray object, but took a missing lazy weight for 0, also with `--weights`.
 An area field with a hole thus gave the mean of a smaller region.

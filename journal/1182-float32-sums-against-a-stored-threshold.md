@@ -1,4 +1,6 @@
-# 1182: Float32 sums against a stored threshold
+# 1182: Comparing float32 sums with a stored threshold fails at an undecided tie
+
+Subsystem: Reductions, expressions and climate indices
 
 It supersedes the rules of journals 701, 840 and 940.
 
@@ -16,7 +18,7 @@ on which side of it xarray puts a sum that nearly equals it (journal 940). Pytho
 
 **The choice.** `checked_tie` fails if a sum lies within a relative 2^-23 of the threshold, unless it equals the threshold, or that is a float32 number, against which it is rounded.
 Python adds the check where sums meet a threshold that comes from a store or an xarray object. The engine drops it unless the types are those.
-Comparisons within one job are as before ([journal 562](562-sums-beside-their-quantile.md)).
+Comparisons within one job are as before ([journal 562](bugs/562-sums-beside-their-quantile.md)).
 
 `cell_methods` no longer change a number. They only turn the check off for a threshold that is itself a mean or a sum, such as a climatology. xarray's own has
 a rounding error of several steps, so there is no count to reproduce, and a large job would always fail.

@@ -1,4 +1,6 @@
-# Results and saved plans of releases with known wrong answers are refused as sources, reruns and requests
+# 1190: Results and saved plans of releases with known wrong answers are refused as sources, reruns and requests
+
+Subsystem: Sources that change, resuming and upgrades
 
 Supersedes the list of resumable requests in 492 and 520.
 

@@ -1,4 +1,6 @@
-# An upgrade keeps finished results, tokens, grants and declarations, and fails open jobs
+# 1191: An upgrade keeps finished results, tokens, grants and declarations, and fails open jobs
+
+Subsystem: Sources that change, resuming and upgrades
 
 Supersedes planning a job again (046), the notice to 0.1.0 (047) and the second version hash (520).
 

@@ -1,4 +1,6 @@
-# 120. A table of references for each job, in CLUSTER
+# 120: The table of references for Kerchunk, Icechunk and GRIB
+
+Subsystem: NetCDF, GRIB, Kerchunk and Icechunk sources
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # 1200: A corrected baseline or threshold no longer joins a series of NetCDF files
 
+Subsystem: NetCDF results
+
 **Problem.** A recipe (journal 1080) has names and labels, and no values. A threshold that was stored again with another quantile, or a corrected base period,
 gave the next year's file the same recipe. `open_mfdataset` then joined two computations.
 

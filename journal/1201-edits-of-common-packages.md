@@ -1,4 +1,6 @@
-# 1201: Edits of NumPy or SciPy were lost on the way to the nodes
+# 1201: A function is refused if NumPy or SciPy was edited in the user's Python
+
+Subsystem: Users' functions
 
 **Problem.** Journal 1101 stopped sending packages' globals, and compared only those of unfamiliar packages, xclim and `scipy.constants`. Five edits were tried on both versions.
 

@@ -1,4 +1,6 @@
-# 1202: A valid range in floats may mean stored numbers, and a NetCDF copy kept none
+# 1202: A `valid_range` in floats on packed integers, and the range of a NetCDF copy
+
+Subsystem: Zarr, codecs and CF conventions
 
 **A range in floats on packed integers** was always read as unpacked values (journal 1120). With a scale of 0.01 and the range 0.0 to 10000.0, a flag of 20000 then passed for the value 200,
 with `apply` too. netCDF4 masks it. With a scale of 0.02 and 7500.0 to 65535.0, `apply` masked everything.

@@ -1,5 +1,9 @@
 # 1203: A second reading of the three limits that are called undecidable
 
+Subsystem: Zarr, codecs and CF conventions
+
+Kind: measurement
+
 A loss may stay a limit only if the bytes cannot tell it from a value. `docs/limits.md` made three such claims. Each was checked by somebody who had not written it, by looking for a damaged input that no writer leaves.
 
 **A lost Zarr label that reads as 0** (journal 1122). *Agreed, once narrowed.* The pairs of stores in the tests are equal byte for byte. But the claim also covered a label with cell bounds:

@@ -1,4 +1,6 @@
-# 121. Reading Icechunk and Parquet with their format crates alone
+# 121: Reading Icechunk and Parquet without their full libraries
+
+Subsystem: NetCDF, GRIB, Kerchunk and Icechunk sources
 
 ## The problem
 

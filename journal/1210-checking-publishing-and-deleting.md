@@ -1,5 +1,9 @@
 # 1210: The promises of publishing, overwriting and deleting, checked from outside
 
+Subsystem: Deleting and overwriting
+
+Kind: measurement
+
 A check of [1000](1000-late-requests-in-buckets.md) and [1001](1001-files-of-other-programs-in-dest.md) by somebody who did not write them.
 It used builds from before [1002](1002-leftovers-of-a-deleted-result.md), on 32 cores under a load of 70 to 250.
 

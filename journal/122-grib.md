@@ -1,4 +1,6 @@
-# 122. GRIB: our own unpacking, and where cfgrib is not followed
+# 122: GRIB: our own unpacking, and where cfgrib is not followed
+
+Subsystem: NetCDF, GRIB, Kerchunk and Icechunk sources
 
 ## The problem
 

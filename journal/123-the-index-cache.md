@@ -1,4 +1,6 @@
-# 123. Caching the index of a file set
+# 123: Caching the headers of a set of files
+
+Subsystem: NetCDF, GRIB, Kerchunk and Icechunk sources
 
 ## The problem
 

@@ -1,5 +1,9 @@
 # 1230: The tests that 0.7.0 changed or removed, read again
 
+Subsystem: Tests, simulation and outside checks
+
+Kind: measurement
+
 Somebody who had written none of them read the changes to the tests, checkers and planted bugs since 1d1c6d4b, as in [946](946-the-changed-tests-read-again.md). Only the tests that were restored were run.
 No fault test has a wider time limit, a smaller workload, or fewer seeds. No `xfail` was added. Every test that `docs/guarantees.md` names exists.
 

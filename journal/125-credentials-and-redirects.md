@@ -1,4 +1,6 @@
-# 125. Credentials for each store, and which hosts a node may call
+# 125: Credentials for each store, and which hosts a node may call
+
+Subsystem: Security, permissions and credentials
 
 ## The problem
 

@@ -1,4 +1,6 @@
-# 126. xarray objects as sources
+# 126: Proving that an xarray object holds the values of its files
+
+Subsystem: xarray objects as sources
 
 ## The problem
 

@@ -1,4 +1,6 @@
-# 130. Groups by keys: climatologies and windows
+# 130: Climatologies, `groupby`, rolling windows of groups, and any frequency
+
+Subsystem: Plans and the planner
 
 ## The problem
 

@@ -1,4 +1,8 @@
-# The roofline of the wide gang, and what only separate machines can tell
+# 1300: The roofline of the wide gang, and what only separate machines can tell
+
+Subsystem: The shuffle, and its speed
+
+Kind: measurement
 
 ## The problem
 

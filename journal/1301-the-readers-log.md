@@ -1,4 +1,6 @@
-# The reader's log: one mechanism for delivery, replay and moving shards
+# 1301: The reader's log: one mechanism for delivery, replay and moving shards
+
+Subsystem: The shuffle, and its speed
 
 This supersedes 063 and 102.
 

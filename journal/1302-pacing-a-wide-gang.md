@@ -1,4 +1,8 @@
-# Pacing a wide gang: four designs on 255 machines
+# 1302: Pacing a wide gang: four designs on 255 machines
+
+Subsystem: The shuffle, and its speed
+
+Status: partly superseded by [1700](1700-the-tail-of-a-wide-gang.md)
 
 Supersedes the pacing of 039 and 150. The questions are in [1300](1300-roofline-of-the-wide-gang.md).
 

@@ -1,4 +1,6 @@
-# 131. Anomalies: readers hold the climatology
+# 131: Anomalies: readers keep the climatology in memory
+
+Subsystem: Plans and the planner
 
 ## The problem
 

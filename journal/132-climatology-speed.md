@@ -1,4 +1,8 @@
-# 132. The first times of climatologies
+# 132: The first timings of climatologies, beside Dask and CDO
+
+Subsystem: The shuffle, and its speed
+
+Kind: measurement
 
 [speed.md](1507-measurements-of-earlier-releases.md#climatologies) has the latest table. The first run of `bench/speed/climatology.py`, at ff75098e on 32 cores, gave medians of 1.95 s for the monthly mean,
 15.7 s for anomalies, 33.7 s for the percentile and 7.4 s for TX90p.

@@ -1,5 +1,7 @@
 # 1320: Recovery without a barrier, and a leader for 600 members
 
+Subsystem: Lost nodes, stragglers and coordinators
+
 Supersedes the phases of [021](021-one-loop.md) and the held-back batches of [040](040-second-reads.md) and [102](102-replaying-sent-blocks.md).
 
 ## The problem

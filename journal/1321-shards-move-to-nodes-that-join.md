@@ -1,5 +1,7 @@
 # 1321: Shards move to nodes that join a running gang
 
+Subsystem: Lost nodes, stragglers and coordinators
+
 ## The problem
 
 A p90 that grew from 2 nodes to 8 at a tenth of its time was no faster than on 2. The guess was that the scheduler does not grow a core-bound gang. That was wrong:

@@ -1,4 +1,6 @@
-# 133. Short windows are selected by insertion
+# 133: Day-of-year percentiles: short windows are selected by insertion
+
+Subsystem: Reductions, expressions and climate indices
 
 ## The problem
 

@@ -1,4 +1,6 @@
-# Checkpoints: progress survives a restart, and a leaving node hands over
+# 1340: Checkpoints: progress survives a restart, and a leaving node hands over
+
+Subsystem: Lost nodes, stragglers and coordinators
 
 ## The problem
 

@@ -1,4 +1,8 @@
-# 135. Selections with gaps
+# 135: Selections with gaps: lists, masks and points
+
+Subsystem: Plans and the planner
+
+Status: partly superseded by [1020](1020-one-schema-for-each-array-in-the-planner.md)
 
 **Problem.** A selection was one range of each axis. So summers, 12 UTC, two pressure levels, a list of stations and a box across the
 meridian were all refused. Tiles, slices, blocks and receipts all count on ranges.

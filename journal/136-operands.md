@@ -1,4 +1,8 @@
-# 136. Operands from xarray and from other sources
+# 136: Operands from xarray objects and from other sources
+
+Subsystem: Plans and the planner
+
+Status: partly superseded by [1020](1020-one-schema-for-each-array-in-the-planner.md), [1062](1062-equal-sources.md)
 
 **Problem.** An expression could only use variables of one source. Weights, masks and thresholds come from elsewhere.
 

@@ -1,5 +1,9 @@
 # 1360: One deadline without net progress replaces the retry budget
 
+Subsystem: Lost nodes, stragglers and coordinators
+
+Status: partly superseded by [1940](1940-a-gain-is-measured-against-the-last-minute.md)
+
 **The problem.** The retry budget counted losses. Thirteen lost leaders failed a healthy job, while clean restarts that kept nothing never failed one.
 It had three accounts, two exemptions and a refund, beside a second deadline for silence and a rule that kept suspect jobs off the coordinator.
 

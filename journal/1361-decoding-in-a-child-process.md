@@ -1,5 +1,7 @@
 # 1361: A poison chunk is found by decoding in a child process
 
+Subsystem: Lost nodes, stragglers and coordinators
+
 **The problem.** A chunk that crashes a C decoder was found by statistics over dead nodes: a tracker in the leader, crash markers in CLUSTER, and trial reads in growing steps.
 That took six to ten nodes, could take half an hour, and named the chunk among its neighbours (727, 753).
 

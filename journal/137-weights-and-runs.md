@@ -1,4 +1,6 @@
-# 137. Weighted means and run lengths
+# 137: Weighted means in one read, and lengths of spells
+
+Subsystem: Reductions, expressions and climate indices
 
 **Weighted means.** As two sums, a weighted mean reads its input twice, since the sums are of different maps. The reduction `ratio_of_sums` takes both maps in one read.
 But each element then costs two `float64` values. Area weights do not vary with longitude, so Python first sums and counts the stored values along the dimensions that the

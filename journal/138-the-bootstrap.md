@@ -1,4 +1,6 @@
-# 138. The bootstrap of TX90p
+# 138: The bootstrap of TX90p
+
+Subsystem: Reductions, expressions and climate indices
 
 **Problem.** Inside a base period of 30 years, the index needs 30 x 29 sets of 365 percentiles for each cell. xclim computes each set from the start.
 

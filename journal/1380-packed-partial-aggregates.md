@@ -1,4 +1,6 @@
-# 1380. Means in a wide gang: packed partial aggregates, flushed when memory is full
+# 1380: Means in a wide gang: packed partial aggregates, flushed when memory is full
+
+Subsystem: The shuffle, and its speed
 
 Supersedes "What was not done" in [journal 054](054-a-fast-mean.md).
 

@@ -1,4 +1,6 @@
-# 1381. The cost of a TLS handshake and of a frame: a P-256 key
+# 1381: The cost of a TLS handshake and of a frame: a P-256 key
+
+Subsystem: The shuffle, and its speed
 
 ## The problem
 

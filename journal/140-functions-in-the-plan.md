@@ -1,4 +1,6 @@
-# 140: A user's function ends a stage
+# 140: Where a user's function runs in the plan
+
+Subsystem: Users' functions
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # 1400: Quantile bounds that survive any number of owners
 
+Subsystem: The shuffle, and its speed
+
 **Problem.** Each block named up to sixteen versions of the bounds, in 64 bytes ([103](103-inherited-bounds.md), [116](116-pruning.md)). A third owner overflowed that set, failed its proof,
 and had the shard sent again unfiltered. Shards now move at every loss and every arrival. This supersedes the limits of both entries.
 

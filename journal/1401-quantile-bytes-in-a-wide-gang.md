@@ -1,5 +1,7 @@
 # 1401: The bytes that a quantile sends in a gang of 255 or 600
 
+Subsystem: The shuffle, and its speed
+
 ## The problem
 
 On 255 small machines each 1% of the input that is sent costs 3.5 s, and a full-size p90 sent 10.7%. This entry supersedes the constants of [156](156-smaller-feedback.md).

@@ -1,5 +1,7 @@
 # 1402: An owner's cycles, memory and spill at full size
 
+Subsystem: The shuffle, and its speed
+
 ## The problem
 
 On 255 one-core machines of 3 GiB, an owner has 176 tiles, stands for 35 GB of input, and has about 1 GB for blocks: 2.9% of that input. Owners spilled 2.5 GB each, read it back for every bound,

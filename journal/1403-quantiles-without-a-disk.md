@@ -1,5 +1,7 @@
 # 1403: Quantiles in one pass on nodes without a disk
 
+Subsystem: Memory and disk budgets
+
 **Problem.** An owner reserves the most that a tile can take. That is a fifth of a p90's input even with eager compaction ([024](024-tight-budgets.md)), and all of a median's, although pruning leaves 2.4% and 3.8%.
 With `--scratch-budget 0`, a job therefore took several passes while most of the memory was empty.
 

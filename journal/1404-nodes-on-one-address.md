@@ -1,5 +1,7 @@
 # 1404: Nodes on one address sent most of rain and snow
 
+Subsystem: The shuffle, and its speed
+
 **Problem.** Nodes that shared an address neither compressed their blocks nor used upper bounds, to save processor time. But dry hours and missing values pass any filter, and only compression removes them.
 Such nodes sent 69% of rain and 93% of snow, and a benchmark of many nodes on one address tested another design than a cluster runs.
 

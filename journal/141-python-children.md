@@ -1,4 +1,6 @@
-# 141: Python children, their memory and their end
+# 141: Python child processes: memory limits, and ending with the node
+
+Subsystem: Users' functions
 
 ## The problem
 

@@ -1,4 +1,8 @@
-# 142: Telling whether a function is the same
+# 142: A fingerprint tells whether a function is the same
+
+Subsystem: Users' functions
+
+Status: superseded by [1100](1100-a-functions-version-is-declared.md)
 
 ## The problem
 

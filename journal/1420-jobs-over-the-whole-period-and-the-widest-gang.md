@@ -1,5 +1,7 @@
 # 1420: Jobs over the whole period had millions of tiles and files, and a gang at most 300 nodes
 
+Subsystem: Plans and the planner
+
 ## The problem
 
 At full size (394,488 hours of 11250 x 22500) a job over the whole period is one sub-shuffle, with one leader and one manifest.

@@ -1,5 +1,7 @@
 # 1421: The commit, the tile and the file are each chosen by bytes
 
+Subsystem: Plans and the planner
+
 Supersedes the sub-shuffles and shards of [002](002-planner.md), and "a sub-shuffle for each hour" in journal 029.
 
 ## The problem

@@ -1,5 +1,7 @@
 # 1422: Predicting a request's wait, and measuring each user's share
 
+Subsystem: Scheduling and sharing a cluster
+
 ## The problem
 
 `plan --cluster` gave no time, and its costs were for a node that the cluster did not have. Nothing showed who used the cluster.

@@ -1,4 +1,8 @@
-# 143: A user's function beside Dask
+# 143: The speed of a user's function beside Dask
+
+Subsystem: Users' functions
+
+Kind: measurement
 
 ## The aim
 

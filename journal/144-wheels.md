@@ -1,5 +1,7 @@
 # 144: Wheels for old glibc and for ARM
 
+Subsystem: Code structure, packaging and documents
+
 ## The problem
 
 Installing Gridshift took a Rust compiler. Clusters run old distributions, and the claim of the same bytes on every machine had been tested only on x86-64.

@@ -1,5 +1,7 @@
 # 1440: One job ages at a time, so aged work has a bounded share
 
+Subsystem: Scheduling and sharing a cluster
+
 Supersedes the ageing of [065](065-the-coordinator-in-parts.md). Places, and three of them for each user, stay.
 
 **Problem.** Ageing was limited for each user, and not in total. Every long job became overdue after 16 years of service to others, and each then took a year, which aged the rest further.

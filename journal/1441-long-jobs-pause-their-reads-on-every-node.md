@@ -1,6 +1,8 @@
 # 1441: Long jobs pause their reads on every node, and the request window keeps the store's queue short
 
-Supersedes the choice against holding in [083](083-sharing-the-store.md), the preemption for spreading in [764](764-the-store-on-small-nodes.md), and the baseline's expiry in [085](085-what-priority-needs.md).
+Subsystem: Scheduling and sharing a cluster
+
+Supersedes the choice against holding in [083](083-sharing-the-store.md), the preemption for spreading in [764](bugs/764-the-store-on-small-nodes.md), and the baseline's expiry in [085](085-what-priority-needs.md).
 
 **Problem.** Two years of 23 MB each took 1.3 to 6 times as long beside a 30-year job. The job's own `time_s` showed three causes. Planning was not one.
 

@@ -1,5 +1,9 @@
 # 1442: Harder days
 
+Subsystem: Scheduling and sharing a cluster
+
+Kind: measurement
+
 **Problem.** The benchmark's days gave a p95 of 1.10 to 1.26 times a cold request alone, where a day that nobody had tuned for gave 1.98. So they were too kind.
 
 **The change.** `bench.sharing.day` now has a hundred users, sharp bursts, requests that cut through years, skewed regions, long jobs that stay open, and an address for each node.

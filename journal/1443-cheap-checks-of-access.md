@@ -1,6 +1,8 @@
 # 1443: Checks of access are shared among nodes, and among the jobs that are open
 
-Refines [1163](1163-every-chunk-is-checked-before-a-copy.md) and [782](782-a-hit-that-is-denied.md).
+Subsystem: Caches and reuse
+
+Refines [1163](1163-every-chunk-is-checked-before-a-copy.md) and [782](bugs/782-a-hit-that-is-denied.md).
 
 **Problem.** A cached answer, and each hit in the local cache, asks the store for one byte of every object. A leader did that alone, before it listed anything, and 16 at a time for up to 256 objects.
 Behind a long job's requests, a copy of 365 objects took 11 to 17 s. On a busy day the long jobs' checks filled the store's server, so that planning took 3 to 7 s in place of 0.15.

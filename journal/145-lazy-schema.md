@@ -1,4 +1,6 @@
-# 145. The schema of a lazy array is its result's metadata
+# 145: `shape`, `coords` and `attrs` of a lazy array, and `compute`
+
+Subsystem: The Python client and the command line
 
 **Problem.** A lazy array showed as one line, and had no `shape`, `coords` or `attrs`. So `ds.time.dt.season` and
 `np.cos(ds.lat)` could not be written, and masks and weights are made from those.

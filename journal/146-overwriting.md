@@ -1,4 +1,8 @@
-# 146. Overwriting by an exchange of folders
+# 146: `--overwrite` on a file system, by exchanging folders
+
+Subsystem: Deleting and overwriting
+
+Status: partly superseded by [171](171-overwriting-in-buckets.md)
 
 **Problem.** Every try in a notebook needed a new path. xarray's `mode="w"` deletes first, so a failure loses the old result.
 It also deletes whatever else is in the folder.

@@ -1,5 +1,9 @@
 # 1461: Random claim ids, stalled completions, and files that a deletion keeps
 
+Subsystem: Deleting and overwriting
+
+Status: partly superseded by [1921](1921-a-key-in-doubt-is-never-freed.md)
+
 Supersedes "What remains" in [1003](1003-a-claim-is-written-only-once.md), and the stall on S3 in [1000](1000-late-requests-in-buckets.md) and [1002](1002-leftovers-of-a-deleted-result.md).
 
 ## A claim's id is random

@@ -1,5 +1,9 @@
 # 1462: A region reads only its pieces from the local cache
 
+Subsystem: Caches and reuse
+
+Status: partly superseded by [1980](1980-a-denser-local-cache.md)
+
 Supersedes the form of a record in [069](069-the-local-cache.md).
 
 **The problem.** A box of 1% of the cells moved, checked and decoded every cached chunk whole: 957 MB for 12 MB of values.

@@ -1,4 +1,8 @@
-# 147. NetCDF results are copied from Zarr by the client
+# 147: NetCDF results are copied from Zarr by the client
+
+Subsystem: NetCDF results
+
+Status: partly superseded by [1540](1540-netcdf-chunks-from-the-nodes.md)
 
 **Problem.** `run in.zarr out.nc` wrote a Zarr folder called `out.nc`. CDO, NCO and most archives want NetCDF.
 

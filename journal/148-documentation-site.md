@@ -1,4 +1,6 @@
-# 148. The documentation site, and examples that are tests
+# 148: The documentation site, and examples that are tests
+
+Subsystem: Code structure, packaging and documents
 
 **Problem.** The pages could not be searched, the Python API had no reference, and a new reader misread the README's first paragraph.
 

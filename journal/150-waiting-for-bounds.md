@@ -1,5 +1,11 @@
 # 150: Three ways to shorten a wide gang's start, none of which was faster
 
+Subsystem: The shuffle, and its speed
+
+Kind: measurement
+
+Status: partly superseded by [1302](1302-pacing-a-wide-gang.md)
+
 ## The problem
 
 A gang of 126 has five batches in flight on each reader, which is 7% of a year. Bounds come back only in acknowledgements, so about four of those five go unfiltered.
@@ -41,5 +47,5 @@ What would help is cheaper owning, or moving tiles without reading their input a
 
 ## A member that lost its shards
 
-In [111](111-spreading-lost-shards.md) a healthy member lost its shards, and no log said why. A leader logged the members that it excluded, but not one that merely stopped reporting.
+In [111](bugs/111-spreading-lost-shards.md) a healthy member lost its shards, and no log said why. A leader logged the members that it excluded, but not one that merely stopped reporting.
 That is now the event `member_silent`. It, `node_departed` and `leader_failed` are logged by default.

@@ -1,5 +1,7 @@
 # 1500: Short periods and pairs of variables spent their time in calls for a few values
 
+Subsystem: The shuffle, and its speed
+
 ## The problem
 
 A mean of three hours has a result for every three values, and each result took a virtual call and a bounds-checked write. One cell of a tile whose sum needed a second level

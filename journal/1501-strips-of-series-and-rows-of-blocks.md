@@ -1,5 +1,7 @@
 # 1501: Series go by strips, and coarsened maps by rows of blocks
 
+Subsystem: The shuffle, and its speed
+
 ## The problem
 
 - A rolling mean was the slowest request of the sweep. A whole tile was decoded to `float64` in fresh small pages, and each series was gathered with a cache miss for each value.

@@ -1,5 +1,7 @@
 # 1502: Buffers smaller than a huge page come from slabs
 
+Subsystem: Memory and disk budgets
+
 ## The problem
 
 An owner keeps blocks in runs of an eighth of a tile. Below 16 MB a tile, those were mappings of small pages. Turning time series back into maps took 480,000 page faults, and threads waited for each other in them.

@@ -1,5 +1,7 @@
 # 1503: A large slice of time is cut in space only by its bytes
 
+Subsystem: Plans and the planner
+
 Amends [journal 1421](1421-commit-tile-and-file-chosen-by-bytes.md).
 
 ## The problem

@@ -1,5 +1,7 @@
 # 1504: Large files are staged with direct I/O
 
+Subsystem: Committing and verifying Zarr results
+
 ## The problem
 
 Once results were compressed with Blosc, 28% of the processor time of `t2m - 273.15` was in `write`, nearly all of it in clearing fresh pages for the page cache. Each file is synced at once anyway.

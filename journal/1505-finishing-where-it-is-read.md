@@ -1,5 +1,7 @@
 # 1505: How much of the shuffle to skip where nothing has to move
 
+Subsystem: The shuffle, and its speed
+
 ## The problem
 
 An expression, a short period or a statistic of time series needs no second node. Yet its blocks went through a frame to an owner's task on another thread, and waited there until their whole shard was complete.

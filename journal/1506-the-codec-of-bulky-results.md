@@ -1,5 +1,7 @@
 # 1506: A result of nearly its input's size gets Blosc, also in float64
 
+Subsystem: Zarr, codecs and CF conventions
+
 ## The problem
 
 zstd was the default for results of 8 bytes, since it makes them smaller. For a mean of three hours and a rolling mean it was about half of all processor time.

@@ -1,5 +1,9 @@
 # 1507: The measurements of 0.5.0 and 0.6.0
 
+Subsystem: The shuffle, and its speed
+
+Kind: measurement
+
 This was the page on speed until the sweep replaced it. Its benchmarks of wind, climatologies, indices and functions are in release 0.6.0.
 
 ![Seconds for six jobs on 12.6 GB of compressed input, for Gridshift and for Dask](../docs/beside-dask.png)
@@ -23,7 +27,7 @@ Figures are median seconds, with the fastest and the slowest run ([journal 939](
 | | rechunk | 1 | 6.70 (5.88 to 6.85) | 7.31 (7.26 to 8.17) | **1.09** |
 | | | 4 | 6.72 (6.49 to 6.85) | 8.99 (8.65 to 9.50) | **1.34** |
 
-From a disk the ranges overlap. A source on `tmpfs` is now [read again for each check](351-files-that-never-settle.md).
+From a disk the ranges overlap. A source on `tmpfs` is now [read again for each check](bugs/351-files-that-never-settle.md).
 `make bench` keeps its input there, unless `BENCH='--keep DIR'` names a folder on a disk.
 
 ## One machine

@@ -1,4 +1,6 @@
-# 151: Idle cores beside waiting threads
+# 151: The thread pool left cores idle
+
+Subsystem: The shuffle, and its speed
 
 ## The problem
 

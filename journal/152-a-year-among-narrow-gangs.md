@@ -1,4 +1,8 @@
-# 152: A year split among narrow gangs
+# 152: Splitting a year among narrow gangs is slower than one wide gang
+
+Subsystem: The shuffle, and its speed
+
+Kind: measurement
 
 ## The problem
 

@@ -1,4 +1,8 @@
-# 1520. Small questions from memory
+# 1520: Small questions from memory
+
+Subsystem: The Python client and the command line
+
+Status: partly superseded by [2000](2000-the-memory-of-a-question.md)
 
 ## The problem
 

@@ -1,4 +1,6 @@
-# 1521. A notebook's habits, and an xarray object on the left of an operator
+# 1521: A notebook's habits, and an xarray object on the left of an operator
+
+Subsystem: The Python client and the command line
 
 ## The problem
 

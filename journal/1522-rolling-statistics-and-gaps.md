@@ -1,4 +1,6 @@
-# 1522. Rolling variances and quantiles, windows along several dimensions, and gaps
+# 1522: Rolling variances and quantiles, windows along several dimensions, and gaps
+
+Subsystem: Reductions, expressions and climate indices
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # 1540: The nodes compress a NetCDF file's chunks, and HDF5 only places them
 
+Subsystem: NetCDF results
+
 Supersedes the copy of [147](147-netcdf-results.md). The rules for replacing files and continuing a series are unchanged.
 
 **Problem.** The client decoded the hidden Zarr result, and netCDF4 compressed it again, on one core. With the commits of that time, 560 MB took 23 times as long as in xarray.

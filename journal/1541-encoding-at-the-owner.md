@@ -1,5 +1,7 @@
 # 1541: `encoding` is applied by the encoder, and a value that does not fit fails the job
 
+Subsystem: Zarr, codecs and CF conventions
+
 **Problem.** People publish float32 or packed integers, with their own chunks and time units. Gridshift wrote only what it computed, so they passed each result through xarray again.
 
 | Where values are converted | |

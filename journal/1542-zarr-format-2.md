@@ -1,5 +1,7 @@
 # 1542: Zarr format 2 is a translation of the documents of format 3
 
+Subsystem: Zarr, codecs and CF conventions
+
 **Problem.** Many readers and catalogues still take only format 2.
 
 A second writer would have repeated coordinates, groups and attributes. So the documents are made as before, and `zarr/write/v2.rs` translates them. Python translates them back.

@@ -1,5 +1,7 @@
 # 1543: Shuffled LZ4 is the default for elements of 2 or 4 bytes
 
+Subsystem: Zarr, codecs and CF conventions
+
 **Problem.** `--codec blosc` made a rechunk 23% faster and 28% smaller than the default, `zstd:1`.
 
 `python -m bench.speed.codecs`, best of seven on one core of a busy machine. Each cell has the stored share of the chunk, and the GB/s of compressing and of decompressing.

@@ -1,4 +1,6 @@
-# 155: When bounds miss
+# 155: How often quantile bounds miss, and noticing it early
+
+Subsystem: The shuffle, and its speed
 
 ## The problem
 

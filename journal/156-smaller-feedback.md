@@ -1,4 +1,8 @@
-# 156: Smaller feedback
+# 156: Sending quantile bounds back to readers in fewer bytes
+
+Subsystem: The shuffle, and its speed
+
+Status: partly superseded by [1401](1401-quantile-bytes-in-a-wide-gang.md)
 
 ## The problem
 

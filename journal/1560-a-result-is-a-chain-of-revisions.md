@@ -1,5 +1,7 @@
 # 1560: A result is a chain of revisions
 
+Subsystem: Updates and edits
+
 ## The problem
 
 After one new day, every product read the whole archive again. A DEST took one request hash, and a published chunk could never change.

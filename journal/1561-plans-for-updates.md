@@ -1,5 +1,9 @@
 # 1561: Plans that an append barely changes, and stored partial sums
 
+Subsystem: Plans and the planner
+
+Status: partly superseded by [1923](1923-climatologies-keep-spans-of-years.md)
+
 ## The problem
 
 An update keeps a sub-shuffle only if its recipe is the same ([1560](1560-a-result-is-a-chain-of-revisions.md)). But the sizes of [1421](1421-commit-tile-and-file-chosen-by-bytes.md) came from means over the whole selection,

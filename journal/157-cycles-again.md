@@ -1,4 +1,8 @@
-# 157: Where the cycles went, again
+# 157: A second CPU profile, after a slowdown of 3 to 10%
+
+Subsystem: The shuffle, and its speed
+
+Kind: measurement
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # 1580: An Icechunk repository as DEST
 
+Subsystem: Committing and verifying Zarr results
+
 **The problem.** Plain Zarr cannot change several chunks at once, so a reader can see half an update. In a bucket each chunk is also written twice, to staging and to its key.
 Icechunk's format has neither fault. But its own commit lost 24 of 44 racing commits on a file system.
 

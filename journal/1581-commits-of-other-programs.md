@@ -1,5 +1,7 @@
 # 1581: What a run does with the commits of other programs
 
+Subsystem: Committing and verifying Zarr results
+
 **The problem.** An update keeps the manifests of the last run. If somebody has committed on top since, a snapshot of those manifests silently undoes that commit.
 
 | Option | |

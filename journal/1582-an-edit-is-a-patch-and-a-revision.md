@@ -1,5 +1,7 @@
 # 1582: `append_dim`, `region` and `mode="a"` are a patch, applied as a revision
 
+Subsystem: Updates and edits
+
 **The problem.** New steps seldom fit the store. A month ends inside a shard, its dates may count in other units, and the store may be packed or have any codec.
 
 Only the last option was built.

@@ -1,5 +1,7 @@
 # 1583: Editing a store that xarray has written
 
+Subsystem: Updates and edits
+
 **The problem.** Most stores that people append to were not made by Gridshift. They have no claim, so there is no revision to build on ([1582](1582-an-edit-is-a-patch-and-a-revision.md)).
 
 | Option | |

@@ -1,5 +1,9 @@
 # 1584: The speed of repositories and edits
 
+Subsystem: Committing and verifying Zarr results
+
+Kind: measurement
+
 **The question.** Is writing to Icechunk, appending and rewriting twice as fast as with xarray?
 
 **The method.** `bench.speed.repository --grid 90x180`: a year of hours, 568 MB before zstd, on four cores, alternately with xarray, flox and Icechunk 2.4.1 on Dask's threads. Gridshift starts its node in each call.

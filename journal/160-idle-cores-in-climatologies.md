@@ -1,4 +1,6 @@
-# 160. Idle cores in climatologies and chains
+# 160: Idle cores in climatologies and in jobs of several stages
+
+Subsystem: The shuffle, and its speed
 
 ## The problem
 

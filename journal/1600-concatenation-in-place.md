@@ -1,4 +1,6 @@
-# 1600. A concatenation is one input, whose chunks are boxes of its parts
+# 1600: A concatenation is one input, whose chunks are boxes of its parts
+
+Subsystem: Plans and the planner
 
 ## The problem
 

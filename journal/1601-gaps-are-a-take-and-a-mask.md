@@ -1,4 +1,6 @@
-# 1601. Alignment and reindexing are a take and a mask
+# 1601: Alignment and reindexing are a take and a mask
+
+Subsystem: Selections, labels and coordinates
 
 ## The problem
 

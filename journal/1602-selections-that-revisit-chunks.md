@@ -1,4 +1,6 @@
-# 1602. A selection that revisits chunks is read in groups
+# 1602: A selection that revisits chunks is read in groups
+
+Subsystem: Selections, labels and coordinates
 
 Changes [journal 135](135-selections-with-gaps.md), by which a stored chunk is decoded once for each stretch of a list that lies in it.
 

@@ -1,4 +1,6 @@
-# 1603. Selecting by arrays of several dimensions, and stacking
+# 1603: Selecting by arrays of several dimensions, and stacking
+
+Subsystem: Selections, labels and coordinates
 
 ## The problem
 

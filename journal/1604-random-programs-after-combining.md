@@ -1,4 +1,8 @@
-# 1604. Random programs, with concatenation and alignment
+# 1604: Random programs, with concatenation and alignment
+
+Subsystem: Tests, simulation and outside checks
+
+Kind: measurement
 
 The aim is 10,000 programs from new seeds with no undeclared difference from xarray, and fewer than 5% refused. At 0.6.0, 12% were refused.
 Each batch had new seeds, and ran after the fixes for the one before. The generator grew between them, so the shares are not of one population.

@@ -1,4 +1,8 @@
-# 161. A bootstrap that stores no days
+# 161: A faster bootstrap of TX90p that stores no daily values
+
+Subsystem: Reductions, expressions and climate indices
+
+Status: partly superseded by [1061](1061-tile-footprints-and-rolling-with-a-halo.md)
 
 ## The problem
 

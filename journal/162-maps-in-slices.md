@@ -1,4 +1,6 @@
-# 162: Maps in slices, and fewer copies for anomalies
+# 162: Evaluating expressions in slices, and fewer copies for anomalies
+
+Subsystem: The shuffle, and its speed
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # 1620: Sparse weights are applied by the reader, to whole fields
 
+Subsystem: Plans and the planner
+
 **The problem.** Regridding and regions had to be written as a take, a map and a grouped sum. The positions travelled in the request, every product was shuffled, and a yearly quantile
 of the result was a second stage. With a weighted mean for each of 46 regions, a 1.6 TB archive planned 92 TB of reads.
 

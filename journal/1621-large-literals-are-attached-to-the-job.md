@@ -1,5 +1,7 @@
 # 1621: Large literals are stored with the job
 
+Subsystem: Plans and the planner
+
 **The problem.** A literal lay in the request, in the job's record, in the coordinator's memory and in every task. So it was limited to 4 MB, or 750 kB with a token, and three masks at a quarter of a degree were refused (136).
 
 | Option | Against it |

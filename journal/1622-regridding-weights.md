@@ -1,5 +1,7 @@
 # 1622: Which weights `regrid` computes
 
+Subsystem: Reductions, expressions and climate indices
+
 **The problem.** Results should equal those of CDO and xESMF to rounding, but those two differ. CDO bounds the cells of a rectilinear grid by parallels, and interpolates in latitude and longitude.
 ESMF joins corners by great circles, and interpolates in three dimensions.
 

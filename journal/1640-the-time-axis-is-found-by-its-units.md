@@ -1,5 +1,7 @@
 # 1640: The time axis is found by its units
 
+Subsystem: NetCDF, GRIB, Kerchunk and Icechunk sources
+
 Files were joined along a dimension that had dates as its labels, and the climate indices wanted the name `time`. That refused WRF (`XTIME` or the text `Times` along `Time`), NEMO (`time_centered`),
 the National Water Model (a scalar time in each file), CDO's absolute axis, and the CDS's `valid_time`, also beside its older files with `time`.
 

@@ -1,5 +1,7 @@
 # 1641: What is equal in two files
 
+Subsystem: NetCDF, GRIB, Kerchunk and Icechunk sources
+
 Grids had to be equal to the bit. Real archives differ in the last bit of a latitude, in the spelling of a calendar, in NEMO's holes over land, and in ERA5's `expver`. `join/equality.rs` now says once what is equal.
 
 | Option for numbers | |

@@ -1,5 +1,7 @@
 # 1642: Files are joined along what they differ in
 
+Subsystem: NetCDF, GRIB, Kerchunk and Icechunk sources
+
 Archives have a file for each level, member, region or hour of the day, or a Zarr store for each year. Only NetCDF files that followed each other in time were joined.
 
 | Option | |

@@ -1,5 +1,7 @@
 # 1643: Groups and zip files
 
+Subsystem: NetCDF, GRIB, Kerchunk and Icechunk sources
+
 **A NetCDF group** is named as one of a Zarr store is: `SOURCE/GROUP`. An option would have had to pass through the command line, Python, plans and every cache key, which the location does already.
 A group inherits the coordinates of its dimensions from those above it, as CF says.
 

@@ -1,5 +1,7 @@
 # 1644: GRIB names, grids and valid times
 
+Subsystem: NetCDF, GRIB, Kerchunk and Icechunk sources
+
 **Names.** A table of a hundred parameters left GEFS's rain without a name.
 
 | Option | |

@@ -1,5 +1,7 @@
 # 1645: Packed ranges, Daymet, and units
 
+Subsystem: Zarr, codecs and CF conventions
+
 **A range of whole floats on packed integers,** such as ROMS's -3.0 to 40.0 with a scale of 0.0005, was read as stored numbers (journal 1202), which left 44 of 65,536 valid.
 It is now read as values if the packing was plainly made for it: the type has 16 bits or more, the stored reading leaves at most 256 numbers, and the other at least half of the type.
 MODIS has stored ranges like that, such as 0 to 100, so the range must also start below 0 or have an offset. Other ranges are read as before.

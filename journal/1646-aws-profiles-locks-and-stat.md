@@ -1,5 +1,7 @@
 # 1646: AWS profiles, locks and `stat`
 
+Subsystem: Security, permissions and credentials
+
 **Profiles.** `object_store` does not read `~/.aws`, so a user whose `aws s3 ls` worked waited for a machine's role that did not exist.
 
 | Option | |

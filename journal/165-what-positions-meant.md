@@ -1,4 +1,6 @@
-# 165. A plan says what its positions meant
+# 165: A plan that selects by position also pins the labels
+
+Subsystem: Plans and the planner
 
 **Problem.** Python turns a list, a mask or a step into positions ([journal 135](135-selections-with-gaps.md)). It compared the labels again just before it submitted.
 A file that arrived after that, or after the plan was saved, shifted the selection, and the job reduced other dates. Keys of a `groupby`, the times of a `polyfit` and the

@@ -1,4 +1,6 @@
-# 166. The speed of weighted means and of wind speed
+# 166: The speed of weighted means and of wind speed
+
+Subsystem: The shuffle, and its speed
 
 **Problem.** An area-weighted mean was 2.6 times as fast as Dask, and wind speed on zstd 3.2 times. The aim for both is 5.
 

@@ -1,5 +1,9 @@
 # 1660: The tests that changed with checkpoints, the deadline and updates, read again
 
+Subsystem: Tests, simulation and outside checks
+
+Kind: measurement
+
 Somebody who had written none of them read the changes to existing tests, checkers and planted bugs from 0be97788 to f3ecc39c, as in [1230](1230-changed-tests-of-0-7-0-read-again.md).
 No test was run or edited for this. Not read: tests in crates other than the simulation, most of the simulated host, the generator of random programs, and the 96 recorded hashes that changed.
 No change that was read lets a wrong number pass.

@@ -1,4 +1,6 @@
-# 167. Everyday use: what did not work as typed
+# 167: Everyday xarray methods that were missing: `shift`, `roll`, `isin`, `dot` and others
+
+Subsystem: The Python client and the command line
 
 About 130 lines of ordinary xarray were run on both libraries, against a running cluster. Each operation that was asked for gave xarray's answer. What failed lay around them.
 

@@ -1,4 +1,6 @@
-# 170. Users' own results
+# 170: Private results: who may read, share and delete them
+
+Subsystem: Security, permissions and credentials
 
 **Problem.** Nodes write as the operator's account. So a user with an account of their own could not delete a result, though errors told them to,
 and with the usual umask every account could read it. Job records, the caches and the status page were private already. Results and their staging were not.

@@ -1,5 +1,7 @@
 # 1700: The tail of a wide gang
 
+Subsystem: The shuffle, and its speed
+
 ## The question for separate machines
 
 At full size on 255 machines, reading ended after 117 s and the job took 196 ([1302](1302-pacing-a-wide-gang.md)). Meanwhile about 0.15 GB/s was sent, which is what one owner can receive.

@@ -1,5 +1,9 @@
 # 1701: The main job on 600 machines
 
+Subsystem: The shuffle, and its speed
+
+Kind: measurement
+
 **It was not run.** The question of [1700](1700-the-tail-of-a-wide-gang.md) stays open.
 
 600 machines were refused: at most 500 were available. Those 500 were ready only 25 minutes after the first request, where about six were expected, and one minute before the time for the test ended.

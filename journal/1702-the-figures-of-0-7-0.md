@@ -1,4 +1,8 @@
-# The figures of 0.7.0
+# 1702: The figures of 0.7.0
+
+Subsystem: The shuffle, and its speed
+
+Kind: measurement
 
 These are of f85d6c82, on 32 virtual cores of an AMD EPYC that ran nothing else. [Speed](../docs/speed.md) has the commands and the runs. All four targets with a number are missed.
 

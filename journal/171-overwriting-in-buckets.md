@@ -1,4 +1,6 @@
-# 171. Overwriting in buckets, and lost intermediate files
+# 171: `--overwrite` in buckets, and recomputing lost intermediate files
+
+Subsystem: Deleting and overwriting
 
 ## Overwriting
 

@@ -1,5 +1,7 @@
 # 1740: An update drops only what its source could give again
 
+Subsystem: Updates and edits
+
 **The problem.** An update equalled a fresh run by design. On a rolling archive, or with a disk unmounted, it therefore removed years that nobody could compute again, and gave a mean from fewer steps.
 It also dropped attributes that a user had set, and took an array that xarray had added out of the consolidated metadata. Twelve new tests showed these.
 

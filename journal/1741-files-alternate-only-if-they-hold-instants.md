@@ -1,5 +1,7 @@
 # 1741: Files alternate only if they say that they hold instants
 
+Subsystem: NetCDF, GRIB, Kerchunk and Icechunk sources
+
 **The problem.** [1642](1642-files-are-joined-along-what-they-differ-in.md) joined equally frequent files whose times alternate, unless their metadata called them means. xarray's `resample` writes no such metadata.
 So monthly means stamped on the 1st and on the 15th became 24 steps a year, and a yearly sum doubled. 0.6.0 refused them.
 

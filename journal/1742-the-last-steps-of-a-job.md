@@ -1,8 +1,10 @@
 # 1742: The last look, its verdict, and Icechunk's own commits in a folder
 
+Subsystem: Committing and verifying Zarr results
+
 ## A job of one sub-shuffle
 
-[343](343-the-final-check.md) spared it the final check, since its leader had just looked. But the leader looks when reading ends, and a slow function can run for hours after that.
+[343](bugs/343-the-final-check.md) spared it the final check, since its leader had just looked. But the leader looks when reading ends, and a slow function can run for hours after that.
 The exception is gone. That costs one more listing of the inputs. A small `compute` makes no job ([1520](1520-small-questions-from-memory.md)), and pays nothing.
 
 That alone did not restore `test_a_correction_before_a_lost_shard_is_read_again`, as we had guessed it would: the job now failed, but only after it had published the earlier state.

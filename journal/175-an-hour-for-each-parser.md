@@ -1,5 +1,9 @@
 # 175: An hour of fuzzing for each parser
 
+Subsystem: Tests, simulation and outside checks
+
+Kind: measurement
+
 ## What had no target
 
 The targets of [048](048-panics-and-fuzzing.md) and their successors covered what nodes parse, and Zarr's metadata. Nothing covered what the planner parses of NetCDF, GRIB, Kerchunk and Icechunk,

@@ -1,4 +1,8 @@
-# 176: A sweep that can be trusted
+# 176: The simulation's time limit, and two races
+
+Subsystem: Tests, simulation and outside checks
+
+Status: partly superseded by [801](801-a-limit-on-time-without-progress.md)
 
 [113](113-new-seeds.md) left three things open: a time limit that one healthy seed in 250 passed, a race that was only narrowed, and seed 1150932.
 

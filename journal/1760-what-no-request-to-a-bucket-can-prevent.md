@@ -1,6 +1,10 @@
 # 1760: Azure copies the blocks itself, and what no request to a bucket can prevent
 
-Supersedes "What remains" in [1461](1461-random-claim-ids-stalled-completions-and-kept-files.md), and [835](835-a-stalled-answer-from-dest.md).
+Subsystem: Deleting and overwriting
+
+Status: partly superseded by [1921](1921-a-key-in-doubt-is-never-freed.md)
+
+Supersedes "What remains" in [1461](1461-random-claim-ids-stalled-completions-and-kept-files.md), and [835](bugs/835-a-stalled-answer-from-dest.md).
 
 Four cases were left in which a request takes effect after a deletion has ended. One is fixed. The others are now assumptions about the store, in `docs/limits.md`.
 

@@ -1,5 +1,9 @@
 # 1761: Two siblings of fixed wrong answers, and steps in several units
 
+Subsystem: Tests, simulation and outside checks
+
+Kind: measurement
+
 Each kind of wrong answer that 0.7.0 fixes in joins, ranges, NetCDF results and functions was tried again in another form, mostly with an operator or a format that came later. Of 43 such requests, two were wrong.
 
 **A Zarr store that lacks a variable.** In a set of yearly stores, that year vanished, as it once did in NetCDF (journal 1142). The check was shared, but a store reads only the labels of the queried variables.

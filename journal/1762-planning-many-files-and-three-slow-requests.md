@@ -1,5 +1,9 @@
 # 1762: Planning 16,000 files, and the slowest requests of the sweep
 
+Subsystem: The Python client and the command line
+
+Kind: measurement
+
 All runs alternate, on cores of their own in a machine whose other cores were overloaded, so they vary by a third. The new builds had no link-time optimisation.
 
 ## Planning 16,000 NetCDF files with no index

@@ -1,4 +1,6 @@
-# 177: Planted bugs in every run of the tests
+# 177: Running the mutation tests in every `make test`
+
+Subsystem: Tests, simulation and outside checks
 
 `make test` only checked that each planted bug still applied ([081](081-planted-bugs-and-a-deadlock.md)). It took 20 of its 25 minutes from empty caches, so there was little room for more.
 

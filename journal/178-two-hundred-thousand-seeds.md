@@ -1,4 +1,8 @@
-# 178: 200,000 new seeds
+# 178: 200,000 new seeds, and their fifteen failures
+
+Subsystem: Tests, simulation and outside checks
+
+Kind: measurement
 
 Before the release we ran new seeds from 12,000,000 on nine VMs of eight cores. About half were usual scenarios, and the rest came from the seven other draws.
 194,598 were counted. Fifteen failed. None gave a wrong answer.

@@ -1,5 +1,9 @@
 # 1780: The promises, checked after the redesigns of the shuffle and the commit
 
+Subsystem: Tests, simulation and outside checks
+
+Kind: measurement
+
 Somebody who had written none of the code listed [70 promises](../tests/promises/PROMISES.md), 12 of them new, and checked records of clients against them.
 All runs were on one machine of 32 cores with a load of 120 to 190, so they say nothing about speed. Unless stated, the binary was that of 9fc54d99.
 

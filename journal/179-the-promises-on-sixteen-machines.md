@@ -1,5 +1,9 @@
 # 179: The promises, checked from outside on sixteen machines
 
+Subsystem: Tests, simulation and outside checks
+
+Kind: measurement
+
 A checker who had only the documents and the binary wrote a harness of their own, and ran it on 7f7e94bb. First 122 requests ran without faults, and agreed with NumPy or xarray.
 Every later result was compared with those, byte for byte. The judge caught all 20 errors that were planted to test it.
 

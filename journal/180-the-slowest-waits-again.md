@@ -1,4 +1,8 @@
-# 180: The slowest waits again
+# 180: Forty users measured again: the discount for cached input counted twice
+
+Subsystem: Scheduling and sharing a cluster
+
+Kind: measurement
 
 ## The problem
 

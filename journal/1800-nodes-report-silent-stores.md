@@ -1,6 +1,8 @@
 # 1800: Nodes report the stores that they are cut off from
 
-Supersedes [755](755-silent-nodes-found-by-each-job.md), and [1362](1362-nodes-do-not-yet-report-their-stores.md) but for its last paragraph.
+Subsystem: Lost nodes, stragglers and coordinators
+
+Supersedes [755](bugs/755-silent-nodes-found-by-each-job.md), and [1362](1362-nodes-do-not-yet-report-their-stores.md) but for its last paragraph.
 
 **The problem.** Each job waited 35 to 65 s to find the same silent nodes, and jobs did so one after another. Seeds 31101983 and 71102312 with a lasting fault
 had jobs that ended after 198 and 261 s, where three minutes are promised. The second was the only failure among the first 3,200 new seeds.

@@ -1,5 +1,9 @@
 # 1820: In a burst, the benchmark's own store was the limit
 
+Subsystem: Scheduling and sharing a cluster
+
+Kind: measurement
+
 Corrects the reading of [1442](1442-harder-days.md).
 
 **Problem.** In bursts, planning took 2 to 6 s in place of 0.2. We guessed at the limit of eight submissions at once, and at the planner's subprocesses.

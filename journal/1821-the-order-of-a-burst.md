@@ -1,5 +1,9 @@
 # 1821: The order of the queue in a burst, and why the p95 cannot be 1.15
 
+Subsystem: Scheduling and sharing a cluster
+
+Status: partly superseded by [1980](1980-a-denser-local-cache.md), [1981](1981-the-coordinator-asks-the-caches.md)
+
 Refines [070](070-one-archive.md) and [1440](1440-one-job-ages-at-a-time.md).
 
 **Problem.** With a store that keeps up ([1820](1820-the-benchmarks-store-was-the-limit.md)), the p95 was still twice the queue model's. We printed the whole queue five times a second, and read what the slowest requests stood behind.

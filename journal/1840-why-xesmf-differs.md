@@ -1,4 +1,8 @@
-# 1840. Why xESMF's conservative values differ from ours
+# 1840: Why xESMF's conservative values differ from ours
+
+Subsystem: Reductions, expressions and climate indices
+
+Kind: measurement
 
 ## The problem
 

@@ -1,4 +1,8 @@
-# 1841. Ten thousand random programs
+# 1841: Ten thousand random programs
+
+Subsystem: Tests, simulation and outside checks
+
+Kind: measurement
 
 ## The problem
 

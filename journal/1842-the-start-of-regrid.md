@@ -1,4 +1,10 @@
-# 1842. The start of `--regrid`
+# 1842: The start of `--regrid`
+
+Subsystem: The Python client and the command line
+
+Kind: measurement
+
+Status: partly superseded by [2021](2021-regridding-starts-without-xarray.md)
 
 ## The problem
 

@@ -1,4 +1,8 @@
-# 185: Whose link is slow
+# 185: Stragglers: telling which end of a link is slow
+
+Subsystem: Lost nodes, stragglers and coordinators
+
+Status: partly superseded by [1960](1960-readers-time-the-links.md)
 
 ## The problem
 

@@ -1,5 +1,9 @@
 # 1860: The remaining tests that 0.7.0 changed, read again
 
+Subsystem: Tests, simulation and outside checks
+
+Kind: measurement
+
 [1230](1230-changed-tests-of-0-7-0-read-again.md) and [1660](1660-changed-tests-read-again.md) left out the tests of all crates but the simulation, the simulated host, the recorded hashes, and 24 commits.
 Somebody who had written none of them compared every test function of 1d1c6d4b with today's by its name, so that a moved test does not pass for a removed one.
 Of the removed tests that those two entries had judged, only the names were read again.

@@ -1,5 +1,9 @@
 # 1861: The programs and the results of 0.6.0, under 0.7.0
 
+Subsystem: Tests, simulation and outside checks
+
+Kind: measurement
+
 Two things are promised. A program that follows a release's documents keeps working, or the changelog gives the step. And a stored result opens in every later release.
 The project's own tests cannot show the first, since they change with the code. So those of 1d1c6d4b were run unchanged against the new package and engine.
 

@@ -1,4 +1,8 @@
-# 1900: The cycles of a wide gang
+# 1900: The cycles of a wide gang on 255 machines, turns for frames, and stored input
+
+Subsystem: The shuffle, and its speed
+
+Kind: measurement
 
 ## The questions for separate machines
 

@@ -1,5 +1,9 @@
 # 1901: Two full-size years on 499 machines, and what two lost leaders cost
 
+Subsystem: The shuffle, and its speed
+
+Kind: measurement
+
 600 machines were refused again, as in [1701](1701-the-main-job-on-600-machines.md), so this ran on 500, of which one served S3. Each row ran once, without LTO.
 As for [1900](1900-the-cycles-of-a-wide-gang.md), the records were lost, and the figures are from notes. The first answer was checked, and the second had its bytes.
 

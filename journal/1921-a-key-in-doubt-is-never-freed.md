@@ -1,5 +1,9 @@
 # 1921: A key that a stalled write may reach is never freed
 
+Subsystem: Deleting and overwriting
+
+Status: partly superseded by [1925](1925-doubled-completions-and-bytes-that-come-back.md), [1927](1927-gcs-publishes-by-renaming.md)
+
 Supersedes "A write that the store has checked" in [1760](1760-what-no-request-to-a-bucket-can-prevent.md), and "What remains" in [1461](1461-random-claim-ids-stalled-completions-and-kept-files.md).
 
 **The problem.** GCS, and some S3 servers, check a write and make it later, and nobody can revoke it in between. If its result was deleted meanwhile, the file came to a free key, and xarray read it as a chunk of the next, unfinished result.

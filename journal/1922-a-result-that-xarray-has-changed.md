@@ -1,4 +1,6 @@
-# 1922: A result that xarray has appended to
+# 1922: A result that xarray has appended to becomes an ordinary Zarr store
+
+Subsystem: Committing and verifying Zarr results
 
 **How it showed.** After `ds.to_zarr(result, append_dim="time")`, our own append failed. It called a chunk damaged, and advised `delete --force`, or named one of xarray's chunks and advised moving it away.
 `verify`, `gridshift.open` and a rerun gave like advice. Each would have lost the appended data.

@@ -1,5 +1,7 @@
 # 1923: A climatology keeps partial sums for spans of years
 
+Subsystem: Plans and the planner
+
 Continues [1561](1561-plans-for-updates.md).
 
 **The problem.** An update by day of the year read all years. So did one by hour, or by two keys. Partial sums were kept only for calendar periods that lie in one group, and a day's exact sum takes 56 bytes, beside 96 of hourly input.

@@ -1,5 +1,7 @@
 # 1924: Why `netcdf/` and `storage/commit` did not shrink
 
+Subsystem: Code structure, packaging and documents
+
 Both were to become smaller. Both were read again for rules that overlap. Nothing was removed.
 
 ## `netcdf/`: 1,476 lines in 0.6.0, and 1,656 now
@@ -26,7 +28,7 @@ Resuming, updating, editing, and overwriting a repository are one mechanism, the
 | Pending deletes, and the closed DEST | `delete` and `mode="w"` on servers that ignore the condition of a delete ([1760](1760-what-no-request-to-a-bucket-can-prevent.md)). Other stores no longer have that state. |
 | The wait for a stalled completion, now that keys are guarded | On S3 a stalled replacement can outlast a guard ([1921](1921-a-key-in-doubt-is-never-freed.md)). |
 | Guest claims | Appending to xarray's stores ([1583](1583-editing-a-store-of-another-program.md)) |
-| Withheld documents | Absent integers would read as data ([1920](1920-an-unfinished-count-read-as-a-number.md)). |
+| Withheld documents | Absent integers would read as data ([1920](bugs/1920-an-unfinished-count-read-as-a-number.md)). |
 | Records of kept files | `delete --force` would not find a changed chunk after a plain `delete`. |
 
 The first row was tried, since `--update` with another request is such a revision. Minima in 288 files were replaced by maxima, and the command was killed as soon as one file had changed, three times each way.

@@ -1,5 +1,9 @@
 # 1925: A doubled completion is in doubt, and a key does not get back what a stalled write replaces
 
+Subsystem: Deleting and overwriting
+
+Status: partly superseded by [1926](1926-a-completion-counts-once-its-key-shows-it.md), [1927](1927-gcs-publishes-by-renaming.md)
+
 Supersedes "What is still assumed of a store" in [1921](1921-a-key-in-doubt-is-never-freed.md).
 
 **The problem.** Journal 1921 left two wrong numbers as assumptions about the store, while the README said that no known bug gave one. A second reader did not agree.

@@ -1,5 +1,7 @@
 # 1926: A completion on S3 counts only once its key shows it
 
+Subsystem: Deleting and overwriting
+
 Supersedes "A missing upload" in [1925](1925-doubled-completions-and-bytes-that-come-back.md).
 
 **How it showed.** A second reader made versitygw stall inside a completion, by a lease on its part, and let the request come again. `run --update` ended well, and one chunk kept its old values: 249.5 for 310.3.

@@ -1,5 +1,7 @@
 # 1927: GCS publishes by renaming
 
+Subsystem: Deleting and overwriting
+
 Supersedes what [1921](1921-a-key-in-doubt-is-never-freed.md) says of GCS, and corrects [1760](1760-what-no-request-to-a-bucket-can-prevent.md).
 
 **The problem.** A gateway doubles a copy. One twin succeeds, so nothing records the other, which has read its source and stalls. After a deletion its key is free again, and xarray reads its file as a chunk of the next, unfinished result.

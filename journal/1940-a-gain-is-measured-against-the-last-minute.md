@@ -1,6 +1,8 @@
-# 1940: A gain is measured against the last minute, and a lost try gains nothing
+# 1940: The deadline measures a job's gain against the last minute, and a lost try gains nothing
 
-Refines [1360](1360-one-deadline-without-net-progress.md), and supersedes "Left as it is" in [1802](1802-restored-work-counts-as-progress.md).
+Subsystem: Lost nodes, stragglers and coordinators
+
+Refines [1360](1360-one-deadline-without-net-progress.md), and supersedes "Left as it is" in [1802](bugs/1802-restored-work-counts-as-progress.md).
 
 **The problem.** The deadline judged a job by the peaks of its progress, in two ways: a high-water mark cleared the waste, and a round above the last four added none. Three things went wrong.
 
@@ -22,7 +24,7 @@ Refines [1360](1360-one-deadline-without-net-progress.md), and supersedes "Left 
 | Rule | Gaining jobs that fail, with a noise of 2; 4; 8 | A hovering job fails after (median; 95%) |
 |---|---|---|
 | Before | 99.9%; 100%; 100% | 224 s; 406 s |
-| Also clear once four rounds are above the four before ([1802](1802-restored-work-counts-as-progress.md)) | 0; 1.9%; 63% | 224 s; 434 s |
+| Also clear once four rounds are above the four before ([1802](bugs/1802-restored-work-counts-as-progress.md)) | 0; 1.9%; 63% | 224 s; 434 s |
 | **Further than in the last minute** | 0; 0.7%; 9.4% | 308 s; 896 s |
 
 So the choice has a price: a job that hovers fails later than it did. Failing a job that gains loses its work, and failing a hopeless one late loses only time. Hovering stays a known issue.

@@ -1,6 +1,8 @@
-# 1942: A store is handed back sooner, and first batches are taken out again
+# 1942: A short job hands the store back sooner, and first batches for new members are taken out again
 
-Continues [1801](1801-a-member-that-gets-no-batches.md).
+Subsystem: Scheduling and sharing a cluster
+
+Continues [1801](bugs/1801-a-member-that-gets-no-batches.md).
 
 **The problem.** The fix for a newcomer that read nothing made another test fail: beside a long job, a short one's store was 0.944 busy, and must be 0.95.
 
@@ -20,7 +22,7 @@ The test is unchanged. What is left of the gap is the decoding and delivery of t
 
 ## A small node at the limit
 
-After this change, seed 71000933 of [1961](1961-healthy-owners-that-look-slow.md) took 120 s again: its node with one core was no longer found to be left behind. It receives at about half of the others' pace, which is just the limit.
+After this change, seed 71000933 of [1961](bugs/1961-healthy-owners-that-look-slow.md) took 120 s again: its node with one core was no longer found to be left behind. It receives at about half of the others' pace, which is just the limit.
 Probably its first batches moved it across; that was not traced. Such a node only gives up its shards, so waiting for it at half the pace is the dearer choice. It is now relieved below two thirds, and the job ends after 86 s.
 
 ## Why first batches are out again

@@ -1,4 +1,8 @@
-# 1945: What losses cost on one machine
+# 1945: What lost nodes cost on one machine
+
+Subsystem: Lost nodes, stragglers and coordinators
+
+Kind: measurement
 
 Single runs of an optimised build without LTO, with the changes of 1940 to 1944. Nodes were processes on four cores of their own, and on eight for the last row. The rest of the machine had a load of 100 to 190.
 

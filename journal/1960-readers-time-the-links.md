@@ -1,8 +1,10 @@
-# 1960: Readers time the links
+# 1960: Readers report their slowest link
+
+Subsystem: Lost nodes, stragglers and coordinators
 
 ## The problem
 
-`test_node_slowed_tenfold_while_reading_has_its_work_moved` needs a ratio under 0.5, and failed about one run in 25 ([1721](1721-slow-links-in-short-passes.md)). On a busy machine it failed far more often. Logs of failed runs showed two kinds.
+`test_node_slowed_tenfold_while_reading_has_its_work_moved` needs a ratio under 0.5, and failed about one run in 25 ([1721](bugs/1721-slow-links-in-short-passes.md)). On a busy machine it failed far more often. Logs of failed runs showed two kinds.
 
 - **No verdict.** The slow node kept its full share through four years in a row. An owner can time a frame only from its header, and a small frame probably leaves the link's queue all at once. So the wait was nobody's time.
 - **A wrong verdict.** The slow node led a gang, read, and owned nothing. A healthy owner was judged behind, got no shards in the next four years, and lost one to the slow node.

@@ -1,5 +1,7 @@
 # 1980: The local cache stores differences, and so holds half as much again
 
+Subsystem: Caches and reuse
+
 Supersedes the compression of [1462](1462-regions-from-pieces-in-the-local-cache.md), and corrects the bound of [1821](1821-the-order-of-a-burst.md).
 
 **Problem.** The queue model bounds the order of the store's work, and takes its amount as given. But the amount depends on the cache.

@@ -1,4 +1,6 @@
-# 1981: The coordinator asks the caches, and no longer guesses
+# 1981: The coordinator asks the caches what they hold, and no longer guesses
+
+Subsystem: Scheduling and sharing a cluster
 
 Supersedes the guess of [070](070-one-archive.md) and its repairs in [1821](1821-the-order-of-a-burst.md).
 

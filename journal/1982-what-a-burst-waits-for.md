@@ -1,4 +1,6 @@
-# 1982: What a burst waits for, and why its p95 stays above the targets
+# 1982: What a burst waits for: slower ageing, admission to the cache, and the limit of the p95
+
+Subsystem: Scheduling and sharing a cluster
 
 Follows [1821](1821-the-order-of-a-burst.md). The days are unchanged. They now also list whom the store served during each slow wait.
 

@@ -1,5 +1,7 @@
 # 1983: A job checks its access while it waits for another job's years
 
+Subsystem: Caches and reuse
+
 Refines [1441](1441-long-jobs-pause-their-reads-on-every-node.md) and [1443](1443-cheap-checks-of-access.md).
 
 **Problem.** Two years that a long job had begun took 1.35 times their time alone. The store's log showed that they were read in time, by 3.4 s. The copy then took 1.3 to 1.5 s more:

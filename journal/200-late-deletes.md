@@ -1,4 +1,8 @@
-# 200: Late deletes
+# 200: Stopping a late delete from removing the next result
+
+Subsystem: Deleting and overwriting
+
+Status: partly superseded by [1000](1000-late-requests-in-buckets.md)
 
 **How it showed.** A `delete` was paused, or its request was held. Another finished the deletion, a new result was committed, and the first then removed up to all of its chunks, or put a tombstone in the place of its claim (a01, b01, f13, g08).
 

@@ -1,4 +1,6 @@
-# 2000: A question's memory, its weights and its buckets
+# 2000: Questions answered from memory: the buffer pool, weights, and the limit for buckets
+
+Subsystem: The Python client and the command line
 
 Amends [journal 1520](1520-small-questions-from-memory.md). The local runs are on 0.9 GB and eight cores of their own, in an overloaded machine, without link-time optimisation.
 [Journal 2003](2003-what-the-sweep-still-misses.md) has the whole sweep.

@@ -1,5 +1,7 @@
 # 2001: Powers, exponentials and rolling extremes in vector loops
 
+Subsystem: Reductions, expressions and climate indices
+
 ## The problem
 
 I wrote 33 requests that the sweep lacked, and timed each once beside xarray on Dask's threads, on 0.9 GB and eight cores. They had masks, boxes, stations, shifts, stacking, bins, levels and other layouts.

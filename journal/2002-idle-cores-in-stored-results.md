@@ -1,5 +1,7 @@
 # 2002: Idle cores in stored results, and in a rechunk
 
+Subsystem: The shuffle, and its speed
+
 The runs are on 0.9 GB and eight cores of their own, in an overloaded machine, alternately, without link-time optimisation.
 
 ## Commits that were too small

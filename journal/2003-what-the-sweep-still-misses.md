@@ -1,4 +1,8 @@
-# 2003: What the sweep still misses, and the floor of each miss
+# 2003: The requests of the sweep that are still slow, and the floor of each
+
+Subsystem: The shuffle, and its speed
+
+Kind: measurement
 
 The local runs are on 0.9 GB and eight cores of their own, in an overloaded machine, alternately. Journals [2000](2000-the-memory-of-a-question.md) to [2002](2002-idle-cores-in-stored-results.md) have what was mended.
 

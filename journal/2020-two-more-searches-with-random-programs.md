@@ -1,4 +1,8 @@
-# 2020. Two more searches with random programs
+# 2020: Two more searches with random programs
+
+Subsystem: Tests, simulation and outside checks
+
+Kind: measurement
 
 ## The problem
 

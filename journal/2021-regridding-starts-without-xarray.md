@@ -1,4 +1,6 @@
-# 2021. `--regrid` starts without xarray
+# 2021: `--regrid` starts without xarray
+
+Subsystem: The Python client and the command line
 
 ## The problem
 

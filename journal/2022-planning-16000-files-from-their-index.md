@@ -1,4 +1,8 @@
-# 2022. Planning 16,000 files from their index
+# 2022: Planning 16,000 files from their index, and 31 more kinds of archive
+
+Subsystem: NetCDF, GRIB, Kerchunk and Icechunk sources
+
+Kind: measurement
 
 ## The problem
 

@@ -1,4 +1,6 @@
-# 2023. Weights along a dimension of regions
+# 2023: Weights along a dimension of regions are sparse
+
+Subsystem: Reductions, expressions and climate indices
 
 ## The problem
 

@@ -1,5 +1,9 @@
 # 2040: Cycles of imports, duplicates and long files
 
+Subsystem: Code structure, packaging and documents
+
+Kind: measurement
+
 **The problem.** The source had grown by 37,000 lines since 0.6.0. Four cycles of imports between files were left, several files had passed 500 lines,
 and about 150 pairs of places shared six lines or more. Our guess was that much of the growth was repetition. **That was wrong.**
 

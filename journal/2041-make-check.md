@@ -1,5 +1,9 @@
 # 2041: The first runs of `make check`
 
+Subsystem: Tests, simulation and outside checks
+
+Kind: measurement
+
 **The aim** is three minutes on a quiet machine ([1160](1160-a-faster-loop-of-build-and-test.md)). The target had never been run whole. Each row is one run.
 
 | Run | Wall time | Processor time | Outcome |

@@ -1,4 +1,8 @@
-# 2042: A fresh clone, and the tests that changed since 9b4f68f8
+# 2042: A fresh clone, and a second reading of the last tests that changed
+
+Subsystem: Tests, simulation and outside checks
+
+Kind: measurement
 
 ## A fresh clone of 2a2c47f8
 
@@ -18,7 +22,7 @@ Somebody who had not written them read the changes up to dbd15d7c. The verdicts 
 | Weaker | What is no longer checked |
 |---|---|
 | Two tests of late publishers, in `test_late_steps.py` | On GCS, that a plain `delete` leaves no file. Markers now stay on purpose, and the test checks that `--force` removes them. |
-| `a_job_of_several_stages_outlives_many_restarts_of_its_only_node` | The seed as it was drawn. It passes with files as input, or with 1 MiB more memory. [1944](1944-three-known-issues-of-waiting-jobs.md) blames the simulation, which is plausible, but no test on real nodes shows it. |
+| `a_job_of_several_stages_outlives_many_restarts_of_its_only_node` | The seed as it was drawn. It passes with files as input, or with 1 MiB more memory. [1944](bugs/1944-three-known-issues-of-waiting-jobs.md) blames the simulation, which is plausible, but no test on real nodes shows it. |
 | `test_batches_go_to_the_nodes_that_hold_them` | The share of own hits in one job. It is now that of five together. |
 | `test_lost_coordinators_count_only…` | Its clock now starts before the last gain, so the least time to failure is looser by that gain's length. |
 | `test_an_earlier_stage_is_resumed…` | It had lost its stock reader, which is back. |

@@ -1,4 +1,6 @@
-# 2060: A wide gang on one machine, and the log's share of memory
+# 2060: The reader's log may borrow memory, and what a wide gang costs on one machine
+
+Subsystem: The shuffle, and its speed
 
 ## The problem
 

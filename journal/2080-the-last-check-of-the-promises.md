@@ -1,5 +1,9 @@
 # 2080: The last check of 0.7.0's promises
 
+Subsystem: Tests, simulation and outside checks
+
+Kind: measurement
+
 Continues [1780](1780-the-promises-after-the-redesigns.md). Somebody who had written none of the code extended the [list of promises](../tests/promises/PROMISES.md) to 74, and checked records of clients against it.
 All runs were on one machine of 32 cores, at a load of 25 to 470. Each node had an address of its own. The code of 7b77da14 has the last fixes.
 
@@ -9,7 +13,7 @@ All runs were on one machine of 32 cores, at a load of 25 to 470. Each node had 
 
 | Binary | Seed | Store | Nodes | Faults | Changes | Calls killed | Looks | Shards restored |
 |---|---|---|---|---|---|---|---|---|
-| 808b3e17 | 22, which broke in [1920](1920-an-unfinished-count-read-as-a-number.md) | Files | 20 | 35 | 95 | 88 | 374 | 158 |
+| 808b3e17 | 22, which broke in [1920](bugs/1920-an-unfinished-count-read-as-a-number.md) | Files | 20 | 35 | 95 | 88 | 374 | 158 |
 | 808b3e17 | 23 | S3 | 18 | 22 | 60 | 60 | 543 | 134 |
 | 3afbe649 | 24 | S3 | 6 | 23 | 55 | 39 | 579 | 7 |
 | 7b77da14 | 25 | S3 | 20 | 25 | 85 | 79 | 919 | 154 |
@@ -32,7 +36,7 @@ A checker from outside the project:
 No record has a wrong value, a torn chunk or a lost result. On S3, records of uploads of up to 2.7 kB stayed in 11 DESTs, which is a known issue.
 
 **Promise 20 is broken.** Of 22 processes with 40 or 48 MiB in seed 45, two passed their budget plus 30 MiB, by 2.6 and 1.2 MiB. Each was a spike of about a second or less, with no child process.
-Probably code is mapped between two of the node's own samples ([1943](1943-a-small-node-unmaps-its-code.md)). That was not confirmed. It is a known issue again, and the only one without a test.
+Probably code is mapped between two of the node's own samples ([1943](bugs/1943-a-small-node-unmaps-its-code.md)). That was not confirmed. It is a known issue again, and the only one without a test.
 
 Those four runs did not exercise 19, 24, 35, 37, 38, 40 to 42, 45, 48 to 50, 52, 53, 55, 56 and 58. No record shows 62, 68, 73 or 74, a damaged checkpoint, GCS or Azure.
 

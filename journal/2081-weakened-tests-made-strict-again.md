@@ -1,5 +1,9 @@
 # 2081: Weakened tests made strict again, and the last changes read
 
+Subsystem: Tests, simulation and outside checks
+
+Kind: measurement
+
 Continues [2042](2042-a-fresh-clone-and-the-changed-tests.md). Nobody else has read the changes of the first table.
 
 | Was weaker | Now |

@@ -1,4 +1,6 @@
-# 2100: Why 16 nodes were slower than at 0.6.0
+# 2100: Why 16 nodes were slower than at 0.6.0, and columns that fit their blocks
+
+Subsystem: The shuffle, and its speed
 
 ## The problem
 

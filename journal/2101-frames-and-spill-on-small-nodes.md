@@ -1,4 +1,6 @@
-# 2101: Frames and spill on many small nodes
+# 2101: Frames and spill on many small nodes: five savings that are not in the code
+
+Subsystem: The shuffle, and its speed
 
 ## The problem
 

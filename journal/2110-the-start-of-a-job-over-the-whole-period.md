@@ -1,5 +1,7 @@
 # 2110: A reader had an entry for each tile of each batch, outside its budget
 
+Subsystem: Plans and the planner
+
 ## The problem
 
 On 600 nodes of one machine, the start of a p90 of the full archive took over 32 GB ([2060](2060-a-wide-gang-on-one-machine.md)). That archive has only metadata, so the first read ends the job.

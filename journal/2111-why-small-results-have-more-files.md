@@ -1,5 +1,7 @@
 # 2111: A yearly p90 and a zonal mean keep more files than their bytes need
 
+Subsystem: Plans and the planner
+
 ## The problem
 
 At full size, six of eight everyday requests make no more files than their result needs at 64 MB a file ([2003](2003-what-the-sweep-still-misses.md)).

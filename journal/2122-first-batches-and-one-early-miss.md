@@ -1,6 +1,8 @@
-# 2122: First batches, and one early miss is enough
+# 2122: Every member gets its first batches, and one early miss of the bounds restarts all shards
 
-Closes [1801](1801-a-member-that-gets-no-batches.md) and [1942](1942-first-batches-and-the-stores-idle-time.md), and refines [155](155-missed-bounds.md).
+Subsystem: Scheduling and sharing a cluster
+
+Closes [1801](bugs/1801-a-member-that-gets-no-batches.md) and [1942](1942-first-batches-and-the-stores-idle-time.md), and refines [155](155-missed-bounds.md).
 
 **The problem.** A member that asked late for its first batches seemed to have a backlog, and could read nothing. Three simulated tests had failed with the fix.
 

@@ -1,4 +1,6 @@
-# 2123: Six quantiles on busy cores
+# 2123: Copies and inventory rounds held up the owner that six jobs waited for
+
+Subsystem: Caches and reuse
 
 **The problem.** At 808b3e17, the last of six jobs that share precomputed statistics waited 2.35 times as long as one alone, and the limit is 2.1. Which commit had moved it across was not traced.
 

@@ -1,5 +1,7 @@
 # 2130: A large answer is striped over several sockets
 
+Subsystem: The Python client and the command line
+
 Amends [journal 1520](1520-small-questions-from-memory.md).
 
 ## The problem

@@ -1,5 +1,9 @@
 # 2131: `compute` calls a user's function without a job
 
+Subsystem: Users' functions
+
+Kind: measurement
+
 Amends journals [1520](1520-small-questions-from-memory.md) and [2003](2003-what-the-sweep-still-misses.md).
 
 ## The problem

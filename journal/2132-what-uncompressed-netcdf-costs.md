@@ -1,5 +1,7 @@
 # 2132: What an uncompressed NetCDF result still costs
 
+Subsystem: NetCDF results
+
 Follows journals [1540](1540-netcdf-chunks-from-the-nodes.md) and [2003](2003-what-the-sweep-still-misses.md). The runs are on 0.9 GB and eight cores of an overloaded machine, whose disk was busy too.
 
 ## The problem

@@ -1,5 +1,9 @@
 # 2133: The timings of release 0.7.0, beside their targets
 
+Subsystem: The shuffle, and its speed
+
+Kind: measurement
+
 [Speed](../docs/speed.md) has the runs. They are of 61404c7c, with link-time optimisation, on 16 of the 32 cores of a machine that ran nothing else. In each of three rounds it ran first, then 1d1c6d4b, 8029ac9 and Dask.
 Every answer was checked, and no run is left out.
 

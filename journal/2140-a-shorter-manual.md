@@ -1,5 +1,7 @@
 # 2140: The manual became 8% shorter, and not a quarter
 
+Subsystem: Code structure, packaging and documents
+
 **The problem.** The pages in `docs/` had 65,600 words, and 74,400 with the notes on releases. The reference was one page of 14,800. The aim was a quarter fewer.
 Our guess was that much of it was said twice. **That held only for the architecture and the notes on 0.6.0.** Most of the rest is one rule, limit or refusal to a sentence.
 

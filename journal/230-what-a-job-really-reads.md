@@ -1,4 +1,6 @@
-# 230: What a job really reads
+# 230: Refusing to replace or delete what a job reads through links or references
+
+Subsystem: Deleting and overwriting
 
 **How it showed.** `--overwrite` and `to_netcdf` replaced 40 daily steps by their own mean, with status 0, if the source reached DEST through Kerchunk references or through links
 inside it (f07, e12). `delete --cluster` removed a result that an open job read through a link (f08).

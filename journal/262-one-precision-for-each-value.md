@@ -1,4 +1,6 @@
-# 262: One precision for each value
+# 262: Expressions of float32 are computed in float32, as in NumPy
+
+Subsystem: Reductions, expressions and climate indices
 
 **How it showed** (c05, c13, d03). With float32, `c = t - 273.15` never equalled its own rolling maximum, or a maximum that had been computed first. A
 rolling mean exceeded its own greatest quantile.
@@ -18,6 +20,6 @@ still be a toss of a coin for 2003.
 
 **The cost.** Expressions of float32 lose the digits beyond float32, as in xarray, and are stored as float32. Each step has one more loop. A reduction
 that is both compared and used as a value is no longer computed twice. Two sums that differ by less than float32 can tell did not tie with each
-other's quantile, until [journal 562](562-sums-beside-their-quantile.md).
+other's quantile, until [journal 562](bugs/562-sums-beside-their-quantile.md).
 
 **The test.** `test_float32_values_tie_with_their_own_extremes`.

@@ -1,5 +1,9 @@
 # 3260: What the fixes cost on everyday work
 
+Subsystem: Tests, simulation and outside checks
+
+Kind: measurement
+
 `bench/speed/everyday.py` ran alternately on 9b4f68f8 (0.7.0) and a43cda6e, three times each, on 32 cores of an AMD EPYC with all files in memory. The input has four hourly years of 180 by 360 cells. The times are in seconds, in the order of the runs.
 
 | | 0.7.0, folder | With the fixes | 0.7.0, local S3 | With the fixes |

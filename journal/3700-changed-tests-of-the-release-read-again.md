@@ -1,5 +1,9 @@
 # 3700: The last changes to tests before 0.8.0, read again
 
+Subsystem: Tests, simulation and outside checks
+
+Kind: measurement
+
 A reader who had written none of them read each change from 60dbbbe0 to 298f3072 that removes or alters a line of a test or a checker, and the claims in entries 3400 to 3605. Nothing was run.
 
 ## Weaker
@@ -7,7 +11,7 @@ A reader who had written none of them read each change from 60dbbbe0 to 298f3072
 | What | What it can miss |
 |---|---|
 | **8eaad744 overwrote `test_killed_updates.py`** with one new test. Its seven tests, thirteen cases, were nowhere else, and no entry said so. They have been restored unchanged since this reading. | Failed, killed and half published updates, late requests, and a paused coordinator's commit. They held the fixes of 2612 and 3257, and alone catch one planted bug (3204). |
-| `a_healthy_job_outlives_thirty_coordinators` lost its case on three nodes ([3562](3562-the-healthy-job-kept-nothing.md)). | Little. The old test was wrong: that job keeps nothing for over 110 s, so promise 11 lets it fail. Twelve seeds of a job that gains must now survive, and failures are timed again. But five of the twelve others may fail, where one in twenty does, so a sevenfold rise would probably pass. |
+| `a_healthy_job_outlives_thirty_coordinators` lost its case on three nodes ([3562](bugs/3562-the-healthy-job-kept-nothing.md)). | Little. The old test was wrong: that job keeps nothing for over 110 s, so promise 11 lets it fail. Twelve seeds of a job that gains must now survive, and failures are timed again. But five of the twelve others may fail, where one in twenty does, so a sevenfold rise would probably pass. |
 
 ## As strict, or following a deliberate change
 
@@ -33,4 +37,4 @@ A reader who had written none of them read each change from 60dbbbe0 to 298f3072
 
 ## Expected failures
 
-Each known issue has an expected failure, and each expected failure a known issue. Some lines are only partly shown: a kill in Gridshift's commit, three writers, expired snapshots before an edit, and six rare differences of [3485](3485-further-finds-of-the-random-programs.md).
+Each known issue has an expected failure, and each expected failure a known issue. Some lines are only partly shown: a kill in Gridshift's commit, three writers, expired snapshots before an edit, and six rare differences of [3485](bugs/3485-further-finds-of-the-random-programs.md).

@@ -1,5 +1,7 @@
 # 380: One deadline for stores that do not answer
 
+Subsystem: Slow, silent and unreachable stores
+
 **How it showed** (b03, g04, e23, g05). A source that fell silent held a client for ten minutes, and a hung mount for ever, where three
 minutes are promised. So did a hung mount under DEST while a job was submitted.
 
@@ -15,6 +17,6 @@ Taking the longest of a job's silences was not enough: two attempts took turns a
 Timeouts around whole reads were rejected: they cannot tell a slow read, or a wait for a turn, from a dead one.
 
 **Cost.** A file that takes over 110 s to open, as from tape, now fails a job that has nothing else to do. If other nodes are free, that can
-happen from 65 s on ([382](382-sick-nodes.md)). Each request takes a few uncontended locks more. The protocol's version is raised.
+happen from 65 s on ([382](bugs/382-sick-nodes.md)). Each request takes a few uncontended locks more. The protocol's version is raised.
 
 **Tests.** `crates/sim/tests/recovery/silence.rs`; the draw `lasting-fault`, which asserts the three minutes; `watch.rs`; `job/silence.rs`; `test_silence.py`.

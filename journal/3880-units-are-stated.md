@@ -2,7 +2,7 @@
 
 Subsystem: Committing and verifying Zarr results
 
-Supersedes [3000](3000-a-correction-passed-for-other-units.md) and [3442](3442-units-that-an-edit-did-not-notice.md).
+Supersedes [3000](bugs/3000-a-correction-passed-for-other-units.md) and [3442](bugs/3442-units-that-an-edit-did-not-notice.md).
 
 ## The problem
 

@@ -2,7 +2,7 @@
 
 Subsystem: Users' functions
 
-Follows [790](790-files-that-a-function-reads.md).
+Follows [790](bugs/790-files-that-a-function-reads.md).
 
 ## The problem
 

@@ -6,7 +6,7 @@ Subsystem: Plans and the planner
 
 One result of a bootstrap was written whole and by one of its rows, and the two differed. The planner had moved the selection below the function, so a second stage called it on other blocks, with other random numbers.
 
-Reading the planner showed two more ways to a second stage: one result that is written in two kinds of chunks, and two outputs of one call of which [different parts](943-parts-of-a-functions-result.md) are read.
+Reading the planner showed two more ways to a second stage: one result that is written in two kinds of chunks, and two outputs of one call of which [different parts](bugs/943-parts-of-a-functions-result.md) are read.
 
 ## Options
 

@@ -2,6 +2,8 @@
 
 Subsystem: The shuffle, and its speed
 
+Kind: measurement
+
 ## The question for separate machines
 
 Two full-size years took 165 s on 499 machines ([1901](1901-two-years-on-499-machines.md)), and the records of that run were lost. Before any speed work we need to know which of three

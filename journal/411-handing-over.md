@@ -1,4 +1,8 @@
-# 411: A coordinator that cannot use a store hands over
+# 411: A coordinator that cannot use a store hands over to another node
+
+Subsystem: Slow, silent and unreachable stores
+
+Status: partly superseded by [542](bugs/542-more-handovers.md)
 
 **How it showed.** A coordinator that could not reach a bucket (b02), or could read but not write it (a13), failed every job beside healthy nodes.
 Yet a user's server that denied some requests made each coordinator step down as soon as it was elected (i09).

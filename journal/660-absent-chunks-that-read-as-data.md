@@ -1,4 +1,8 @@
-# 660: An absent chunk read as data
+# 660: Withholding metadata, so that an absent chunk of integers never reads as data
+
+Subsystem: Committing and verifying Zarr results
+
+Status: partly superseded by [942](bugs/942-floats-beside-a-withheld-array.md), [1920](bugs/1920-an-unfinished-count-read-as-a-number.md)
 
 **How it showed.** After a failed rechunk of packed integers without a `_FillValue`, xarray read 280 K where the source had 290 (a08). Its siblings: booleans, which read as `True` or `False`;
 narrow integers from a user's function; a `missing_value` under `_Unsigned`, or a valid range alone, which xarray does not apply; and dates that cftime decodes, where NaN is the epoch.

@@ -1,4 +1,8 @@
-# 681: Deletes that expire
+# 681: Reopening DEST once a delete's signature has expired
+
+Subsystem: Deleting and overwriting
+
+Status: superseded by [880](880-no-delete-rests-on-time.md)
 
 *Undone by [880](880-no-delete-rests-on-time.md): a slow store could lose a chunk of the next result.*
 

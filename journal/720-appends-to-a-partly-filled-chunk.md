@@ -1,6 +1,10 @@
-# 720: An append to a partly filled chunk
+# 720: Surviving an append that rewrites a partly filled chunk
 
-**How it showed.** xarray's `append_dim` rewrites the last chunk if it is partly filled. That failed the sub-shuffle that was reading it, and since [343](343-the-final-check.md) also a job that had committed it ([526](526-an-append-and-the-final-check.md)).
+Subsystem: Sources that change, resuming and upgrades
+
+Status: partly superseded by [933](bugs/933-an-append-needs-no-restart.md)
+
+**How it showed.** xarray's `append_dim` rewrites the last chunk if it is partly filled. That failed the sub-shuffle that was reading it, and since [343](bugs/343-the-final-check.md) also a job that had committed it ([526](bugs/526-an-append-and-the-final-check.md)).
 
 **Cause.** A new version was all that could be seen, and it may also stand for a correction.
 
@@ -10,6 +14,6 @@ Having the leader read those chunks a second time before each commit would have 
 
 **Cost.** One hash of those elements, 8 bytes in each block's header, and after an append one more read of those chunks by one node. The protocol and the plan's format have new versions.
 
-**Still open.** A part that was derived from a larger cached result has read nothing, and has no hash, but see [934](934-an-append-after-a-derived-part.md). Restarts went with [933](933-an-append-needs-no-restart.md). A later job that resumes has another shape, and so other partly filled chunks: it is refused as before.
+**Still open.** A part that was derived from a larger cached result has read nothing, and has no hash, but see [934](bugs/934-an-append-after-a-derived-part.md). Restarts went with [933](bugs/933-an-append-needs-no-restart.md). A later job that resumes has another shape, and so other partly filled chunks: it is refused as before.
 
 **Test.** `tests/faults/test_partly_filled_chunks.py`.

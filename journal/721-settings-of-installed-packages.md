@@ -1,4 +1,8 @@
-# 721: Settings of installed packages did not reach the nodes
+# 721: Sending the settings of installed packages to the nodes
+
+Subsystem: Users' functions
+
+Status: superseded by [1101](1101-settings-and-environment-of-a-function.md)
 
 **How it showed.** After `xclim.set_options(check_missing="pct")` a function gave NaN on the nodes, and numbers in the user's Python.
 
@@ -10,6 +14,6 @@ Comparing the trial with a call in the user's process was the other option. It c
 
 **Cost.** One process for each set of loaded modules, and a second if there is a setting. Each takes as long as the imports: about 5 s with xclim on a busy machine.
 
-**Still open.** State in closures, in compiled code, in private attributes of objects, and in the standard library cannot be seen this way. See [932](932-settings-found-by-behaviour.md).
+**Still open.** State in closures, in compiled code, in private attributes of objects, and in the standard library cannot be seen this way. See [932](bugs/932-settings-found-by-behaviour.md).
 
 **Test.** `test_a_setting_of_an_installed_package_reaches_the_nodes`, `test_what_a_package_keeps_for_itself_is_no_setting`, `test_the_options_of_xclim_reach_the_nodes` and `test_a_function_has_the_options_of_xarray_and_numpy`.

@@ -1,11 +1,15 @@
-# 741: Which nodes a store answers
+# 741: Probing which nodes can reach a store
+
+Subsystem: Slow, silent and unreachable stores
+
+Status: partly superseded by [952](bugs/952-time-lost-on-sick-nodes.md)
 
 **How it showed.** A job failed if three nodes in turn got no answer from its store, though others would have. A job also failed at its start if only the
 coordinator could not read chunks, while the store answered its small requests.
 
-**Cause.** The next node was chosen blindly, and had 65 s ([382](382-sick-nodes.md)). The coordinator's probe was a HEAD of the metadata ([411](411-handing-over.md)).
+**Cause.** The next node was chosen blindly, and had 65 s ([382](bugs/382-sick-nodes.md)). The coordinator's probe was a HEAD of the metadata ([411](411-handing-over.md)).
 
-**Fix.** There is a new probe, which reads the first 16 KiB ([850](850-slow-chunks-in-an-outage.md)) of one object. When a store has failed a node, up to 32 others are asked for the same object, and
+**Fix.** There is a new probe, which reads the first 16 KiB ([850](bugs/850-slow-chunks-in-an-outage.md)) of one object. When a store has failed a node, up to 32 others are asked for the same object, and
 for the job's other locations. If some have an answer in 10 s, the job avoids the rest, and its next silent node has only 20 s. A coordinator whose submission has
 failed makes the same probe, and hands over if it alone fails that. An error about a coordinate now names the chunk.
 

@@ -1,4 +1,6 @@
-# 760: Space that is held for a slow store
+# 760: Preempting a job that holds memory while it waits for a slow store
+
+Subsystem: Scheduling and sharing a cluster
 
 **How it showed** (a14, b11). One job waited for a slow or silent bucket. Another user's job on another store, which took seconds alone, waited for over a minute on idle cores.
 

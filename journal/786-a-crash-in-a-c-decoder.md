@@ -1,4 +1,6 @@
-# 786: A crash in a C decoder still ends a node
+# 786: Why a crash in a C decoder still ends a node
+
+Subsystem: Security, permissions and credentials
 
 **The problem.** Chunks are decoded in the node, partly by C libraries. A chunk that crashed one would end up to six nodes before its job failed (promise 11). An hour of fuzzing for each parser found none (journal 175).
 

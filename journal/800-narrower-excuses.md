@@ -1,4 +1,6 @@
-# 800: Narrower excuses
+# 800: The checkers excuse a failure only by a fault that struck that job
+
+Subsystem: Tests, simulation and outside checks
 
 **The problem.** The checkers let a failure pass if something in the run could have caused one. They did not ask whether it had struck that job, or when.
 
@@ -17,7 +19,7 @@ The checker now keeps a history of the faults (`checks/history.rs`). It adds no 
 | Failed proofs, in any run with four assignments of shards | After shards have changed their owner three times. First owners and later passes do not count. |
 | Any false alarm, in a run that has a fault or a poison input at any time | After the first fault or crash. |
 
-Two of the first 2,800 seeds then failed, for one bug ([802](802-an-outage-spent-the-crashes.md)).
+Two of the first 2,800 seeds then failed, for one bug ([802](bugs/802-an-outage-spent-the-crashes.md)).
 
 **Tried in vain:** excusing a failed proof only while a job with unfair values is open. A paused owner fails its proof after its job has ended, and the event names no job. So one unfair input still excuses the failed proofs of a run.
 

@@ -1,4 +1,6 @@
-# 801: A limit on time without progress
+# 801: The simulation limits the time without progress
+
+Subsystem: Tests, simulation and outside checks
 
 **The problem.** The sweep's time limit of [176](176-a-sweep-that-can-be-trusted.md) was too loose and wrong at once. It took reads for progress until there had been eight passes
 over all users' input since the last new file. That had been four, and was raised without a reason. It still failed seven seeds of [178](178-two-hundred-thousand-seeds.md) that end rightly.

@@ -1,4 +1,8 @@
-# 803: Tests that were loosened
+# 803: Tests that had been loosened, and how each was restored
+
+Subsystem: Tests, simulation and outside checks
+
+Kind: measurement
 
 A review of the history found tests that had lost their edge, and had not got it back.
 
@@ -12,7 +16,7 @@ A review of the history found tests that had lost their edge, and had not got it
 | `ffill` had become `cumsum` in the test of periods on tiles | Both run. xarray's `ffill` needs a library that the tests lack, so pandas is the oracle. |
 | Three tests went with shared scans | They run on shared reads too, in `test_precompute.py`: no needless chunk, a missing chunk, and what users learn of each other. |
 
-**The total of `branches_send_at_most_1_1_times_what_they_send_apart` can fail** ([493](493-two-tests-that-passed-by-luck.md)). We planted 5% more bytes in the frames of long batches with feedback.
+**The total of `branches_send_at_most_1_1_times_what_they_send_apart` can fail** ([493](bugs/493-two-tests-that-passed-by-luck.md)). We planted 5% more bytes in the frames of long batches with feedback.
 The total was 1.004 times that apart, and failed. The worst single run was 1.085, so the limit of 1.1 alone would have passed it.
 Undoing the wait for feedback of [117](117-bytes-under-load.md) gave only 0.976, so the simulation does not guard that.
 

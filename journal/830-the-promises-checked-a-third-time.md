@@ -1,4 +1,8 @@
-# 830: The promises, checked a third time
+# 830: The third check of the promises
+
+Subsystem: Tests, simulation and outside checks
+
+Kind: measurement
 
 Somebody who had written none of the fixes repeated [the check](500-the-promises-checked-again.md), with every node its own process, at 21029d9b, c4b88598 and 9b30f5d9. The load was 50 to 220, on 32 cores.
 
@@ -31,7 +35,7 @@ Neither harms a result. No fix was tried, and each has an expected failure in `t
 
 ## The random run in the tests
 
-[820](820-reads-lost-with-a-coordinator.md)'s diagnosis holds: a successor takes costs and reuse from the manifests, so only precomputing could show no read and no reuse.
+[820](bugs/820-reads-lost-with-a-coordinator.md)'s diagnosis holds: a successor takes costs and reuse from the manifests, so only precomputing could show no read and no reuse.
 But its story had become weaker. It had waited for a job that read nothing, and now stopped when either year was copied, while only the second is revised. The user and the checker now ask for both years, and a forgery shows that.
 
 Two more places rested on luck. `the_cluster_heals` and two forgeries needed an answer within the last ten seconds, so the monitor now repeats its last look until it has one.

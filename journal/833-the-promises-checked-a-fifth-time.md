@@ -1,4 +1,8 @@
-# 833: The promises, checked a fifth time
+# 833: The fifth check of the promises
+
+Subsystem: Tests, simulation and outside checks
+
+Kind: measurement
 
 Somebody who had written none of the fixes repeated [the check](831-the-promises-checked-a-fourth-time.md), with every node its own process and with new seeds, at e0e1f94e, 649c6b9d and 7b7b6817. The load was 40 to 300, on 32 cores.
 
@@ -20,8 +24,8 @@ The judge caught 13 of 13 planted errors, in each of two records.
 |---|---|
 | 1, 2, 5 to 16 | held (2,053 checks of values, 1,440 of what stays) |
 | 3, 33, 44 | **broken in buckets,** as the known issues say: a process that is killed or loses an answer while it deletes or publishes closes DEST, and leaves records or a hidden folder. One that sleeps closes it until it wakes. On Azure the old result stayed. On GCS an overwrite that lost a delete's answer left DEST empty, and the new result in its hidden folder. They held on a file system. |
-| 4, 26 | **broken, and new:** [a stalled answer from DEST](835-a-stalled-answer-from-dest.md) fails `verify`, and many of them fail a job. The drill with most of them was stopped unfinished, and is not counted above. |
-| 26, 34 | **broken once, and new:** [a submission that an equal one overtook](834-an-overtaken-submission.md) failed. |
+| 4, 26 | **broken, and new:** [a stalled answer from DEST](bugs/835-a-stalled-answer-from-dest.md) fails `verify`, and many of them fail a job. The drill with most of them was stopped unfinished, and is not counted above. |
+| 26, 34 | **broken once, and new:** [a submission that an equal one overtook](bugs/834-an-overtaken-submission.md) failed. |
 | 17 | held: none of 258 selections read a needless chunk, by the store's log. A year after `rolling` reads all of time, as admitted. |
 | 49 | **broken,** a known issue: 1.48 to 1.97 times as long at a load of 50, and once 2.56 at a load of 300. The README said 1.9. |
 | 50 | held (8), also after a killed coordinator. |

@@ -1,4 +1,6 @@
-# 880: No delete rests on time
+# 880: No delete relies on a timeout: conditional deletes, and a closed DEST
+
+Subsystem: Deleting and overwriting
 
 **How it showed.** Two gateways of versitygw served one folder, and one of them took 50 s to remove a file. Its deleter was killed. Through the other gateway the same `delete` ended after 20 s, and a new result was committed and verified. Then one of its chunks vanished.
 

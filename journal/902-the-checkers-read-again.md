@@ -1,4 +1,8 @@
-# 902: The checkers, read again
+# 902: A review of the checkers: a livelock that escaped the time limit
+
+Subsystem: Tests, simulation and outside checks
+
+Kind: measurement
 
 **One livelock escaped the limit of [801](801-a-limit-on-time-without-progress.md).** It argued that a job has only so many steps, and that a failure needs a cause.
 But a changed chunk excuses failures until DEST is wiped, and each new job opens a sub-shuffle. A fault that failed every such job would have kept a sweep running for ever, where the old limit failed the seed.

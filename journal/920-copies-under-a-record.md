@@ -1,6 +1,10 @@
-# 920: Copies under a pending record
+# 920: Pending records stop a late copy from reaching the next result
 
-**How it showed.** An S3 server stalled inside a publishing copy, and put an old chunk into the next result in that DEST ([882](882-a-copy-that-ends-late.md)).
+Subsystem: Committing and verifying Zarr results
+
+Status: superseded by [1000](1000-late-requests-in-buckets.md)
+
+**How it showed.** An S3 server stalled inside a publishing copy, and put an old chunk into the next result in that DEST ([882](bugs/882-a-copy-that-ends-late.md)).
 
 **Cause.** Removing a staged file stops only a copy that has not begun.
 
@@ -22,7 +26,7 @@ The tombstone was a copy too. In every bucket it is now a put with `If-Match`, a
 A streamed file gets its staged name by a copy, which is now repeated under another name if it gets no answer, so that it cannot bring back a source.
 
 **Cost.** Two more requests and round trips for each batch, so a tiny job takes 28 round trips for 22, and a listing for each deletion. A node that is stopped finishes its copies first.
-DEST stays closed to new results if a node dies between writing a record and sending its last copy, if a copy fails with a gateway's error ([925](925-an-answered-error.md)), or if a later publisher dies or loses an answer.
+DEST stays closed to new results if a node dies between writing a record and sending its last copy, if a copy fails with a gateway's error ([925](bugs/925-an-answered-error.md)), or if a later publisher dies or loses an answer.
 The documents that a job withholds always count as a later publisher's.
 A job of three years that took 1.4 s on a local versitygw was killed at 76 random moments. Seven kills left a record, and one left DEST closed. A distant store has a longer gap between a record and its copies.
 

@@ -1,6 +1,10 @@
-# 940: No rule for a computed quantile
+# 940: Why a stored quantile of float32 sums cannot always compare as in xarray
 
-**How it showed.** It is the case that [journal 701](701-a-quantile-that-was-computed-first.md) left open: a quantile that was computed first, within half a float32 step of a sum that ties with no other.
+Subsystem: Reductions, expressions and climate indices
+
+Status: superseded by [1182](1182-float32-sums-against-a-stored-threshold.md)
+
+**How it showed.** It is the case that [journal 701](bugs/701-a-quantile-that-was-computed-first.md) left open: a quantile that was computed first, within half a float32 step of a sum that ties with no other.
 
 **Why no comparison can mend it.** The sums 1 and 1 + 2^-23 have the first quartile 1 + 2^-25. So have two sums of 1 + 2^-25 each. The two results are identical, with their attributes and counts.
 In xarray the first stays above 1, and the second is 1. So `1 >= q` must be false for one and true for the other. Something else has to give:

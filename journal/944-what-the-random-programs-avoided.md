@@ -1,4 +1,8 @@
-# 944: What the random programs avoided
+# 944: Cases that the random programs had avoided, and the bugs in them
+
+Subsystem: Tests, simulation and outside checks
+
+Kind: measurement
 
 The random programs drew four of the 27 climate indices. They also avoided infinities in statistics and in `idxmax`, booleans with gaps, float16, windows of anything but float64, and much else.
 They now draw every index, with and without `skipna`, beside its definition in NumPy. The bootstrap and the other conventions are left to `tests/climate`.
@@ -26,6 +30,6 @@ A later run, from seed 30000, differs in 10 of its 10,189 programs:
 - A stored count of a month without steps is 0, as the reference says, and a later quantile shows that (30075).
 - Not explained yet: a weighted sum of covariances is 0 where xarray's is NaN (30097). An infinity is suspected.
 
-Journals [666](666-an-infinite-weight.md) to [671](671-nan-among-objects.md) take these up.
+Journals [666](bugs/666-an-infinite-weight.md) to [671](bugs/671-nan-among-objects.md) take these up.
 
 **The tests.** `test_a_quantile_that_picks_a_boolean_is_a_boolean`, `test_a_selected_step_cannot_be_resampled`, `test_points_along_the_time_of_another_source_can_be_resampled`, `test_dates_of_cftime_with_a_gap_are_refused_as_a_source`.

@@ -1,4 +1,8 @@
-# 947: The last attacks before 0.6.0
+# 947: The last searches for wrong answers and lost data before 0.6.0
+
+Subsystem: Tests, simulation and outside checks
+
+Kind: measurement
 
 Each was made from outside, by somebody who had not written the code. The counts of cases are rough. Wrong labels and attributes count as wrong answers.
 

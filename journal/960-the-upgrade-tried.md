@@ -1,4 +1,8 @@
-# 960: The upgrade from 0.5.0, tried
+# 960: The upgrade from 0.5.0, tried with its binary
+
+Subsystem: Sources that change, resuming and upgrades
+
+Kind: measurement
 
 **What was tried,** with the real 0.5.0.
 
@@ -10,10 +14,10 @@
 | What it found | Cause | Fix |
 |---|---|---|
 | An unfinished overwrite or NetCDF result of a corrected request was refused for good, with the advice to pass `--overwrite`. | Its hidden folder has another format, which was no reason to discard it. | It is one now, unless it is the cluster that has another version. |
-| An open job of `--reduce median --method lower` went on, and committed the interpolated median. | [482](482-a-method-beside-a-median.md) checked the flags, and a job's record holds only the plan. | The plan's note of that method is checked too, so a saved plan is refused as well. |
+| An open job of `--reduce median --method lower` went on, and committed the interpolated median. | [482](bugs/482-a-method-beside-a-median.md) checked the flags, and a job's record holds only the plan. | The plan's note of that method is checked too, so a saved plan is refused as well. |
 | New years were written beside wrong years of 0.5.0 under one `NAME_{year}.nc`, without a word. | Those files record no method, and `verify` reads no NetCDF. | A warning. Most such files are right, so a refusal would be wrong. |
 
-[963](963-old-results-of-unreliable-times.md) is a fourth finding.
+[963](bugs/963-old-results-of-unreliable-times.md) is a fourth finding.
 
 **What cannot be told.** If 0.5.0 misread a line of Python, such as `skipna=0`, the job's record holds a sound request for something else. If that is a plain one it goes on, and `verify` and `open` warn of its result.
 

@@ -1,4 +1,8 @@
-# 991: Whole analyses beside xarray
+# 991: Whole analyses compared with xarray
+
+Subsystem: Tests, simulation and outside checks
+
+Kind: measurement
 
 What else was compared, in the search that found journals 985 to 990. No value differed but for the reasons that the reference gives.
 

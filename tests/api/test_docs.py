@@ -1,6 +1,7 @@
 """The examples in the documentation run, its links lead somewhere, and the reference is whole."""
 
 import re
+import runpy
 import subprocess
 
 import pytest
@@ -60,6 +61,12 @@ def test_every_link_leads_to_what_it_names():
     pages = [*ROOT.glob("*.md"), *(ROOT / "docs").rglob("*.md")]
 
     assert [link for page in pages for link in broken_links(page)] == []
+
+
+def test_the_journal_lists_every_entry():
+    index = runpy.run_path(ROOT / "journal/index.py")
+    for folder in (ROOT / "journal", ROOT / "journal/bugs"):
+        assert (folder / "README.md").read_text() == index["page"](folder), "run journal/index.py"
 
 
 def test_the_changelog_and_the_citation_have_this_version():

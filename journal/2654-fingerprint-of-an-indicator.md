@@ -1,11 +1,0 @@
-# 2654: A function that used an indicator of xclim resumed only by chance
-
-**Found by** `test_it_equals_xarray_and_resumes[indices]`, which failed. It was never released.
-
-**How it showed.** The same program was refused as another request.
-
-**Cause.** The fingerprint covered the indicator's docstring, which xclim writes in the order of a set.
-
-**Fix.** No object's docstring counts.
-
-**Test.** `test_a_fingerprint_changes_only_with_the_function[docstring]`.

@@ -1,9 +1,0 @@
-# 489: Thresholds that are NumPy's numbers
-
-**How it showed.** `rnnmm(pr, np.int64(10))` left out the days of exactly 10 mm (d15).
-
-**Cause.** The converted threshold was a `numpy.float64`, which makes float32 data compare in double precision.
-
-**Fix.** A scalar threshold becomes Python's `float`, as in xclim.
-
-**Test.** `test_a_day_equals_its_threshold_whatever_the_type_of_that`.
