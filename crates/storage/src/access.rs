@@ -41,7 +41,7 @@ impl ReadAccess {
         let is_visible = move |folder: &Path| {
             granted.iter().any(|granted| folder.starts_with(granted)) || links::is_open(folder)
         };
-        resolve_links_in(location, is_visible).await
+        Box::pin(resolve_links_in(location, is_visible)).await
     }
 
     /// The location to open for `target`, if that may be read. It makes no request: a user's
