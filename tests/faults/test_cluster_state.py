@@ -309,6 +309,14 @@ def test_down_is_refused_while_nodes_of_another_version_are_stalled(new_cluster)
     assert gridshift("down", cluster.location)["nodes_stopped"] == 0
 
 
+def test_down_needs_force_beside_a_lease_of_a_later_release(new_cluster):
+    (cluster := new_cluster(1)).kill()
+    with renewed_by_another_version(newest_lease(cluster)):
+        pass
+    assert "--force" in gridshift("down", cluster.location, status=2)["error"]
+    assert gridshift("down", cluster.location, "--force")["nodes_stopped"] == 0
+
+
 def test_down_leaves_the_launches_of_another_version(new_cluster):
     (cluster := new_cluster(1)).kill()
     (launch := cluster.location / "launches/manual-0000abcd").touch()

@@ -111,6 +111,9 @@ impl UpCommand {
 pub struct DownCommand {
     /// The cluster's folder
     cluster: Location,
+    /// Take the nodes of a later release for gone if they no longer renew a lease that cannot be read
+    #[arg(long)]
+    force: bool,
     #[command(flatten)]
     client: ClientArgs,
 }
@@ -129,6 +132,9 @@ impl DownCommand {
                 bail!(Error::Refused(Failure::new(FailureKind::AccessDenied, problem)));
             }
             client.check_version().await?;
+            if !self.force {
+                client.check_lease_is_readable().await?;
+            }
         }
         // Delete the launch records first, or a launcher would restart the nodes as they stop.
         let launches = self.client.in_folder(&self.cluster, Launch::all(&self.cluster)).await?;

@@ -48,6 +48,20 @@ impl Client {
         Err(Error::refused(FailureKind::InvalidRequest, problem))
     }
 
+    /// Refuses a lease in the format of a later release, which does not tell where its holder might be stalled.
+    pub async fn check_lease_is_readable(&self) -> Result<(), Error> {
+        let newest = self.within_patience(Lease::newest(&self.store)).await?;
+        let Some(lease) = newest.and_then(Result::err).filter(|lease| lease.has_later_format)
+        else {
+            return Ok(());
+        };
+        let problem = format!(
+            "{lease}\n  Nothing was done, since that release's nodes may only have stalled. Run `down` \
+             with their version, or add --force if they are gone."
+        );
+        Err(Error::refused(FailureKind::InvalidRequest, problem))
+    }
+
     /// Records that a cluster without a coordinator is shut down, so that a node leaves if it wakes.
     /// Returns the nodes that its lease names and that have stalled, or `None` if one has taken over.
     pub async fn shut_down_deserted(&self) -> Result<Option<Vec<Arc<str>>>, Error> {

@@ -15,7 +15,7 @@ use super::{Lease, LeaseState, lease::lease_key};
 use crate::{
     Error,
     meta_store::{MetaStore, UnreadableRecord},
-    protocol::versions::PROTOCOL_VERSION,
+    protocol::versions::{LEASE_FORMAT, PROTOCOL_VERSION},
 };
 
 /// A lease that is damaged, or of another version, expires after this many missed renewals. This is the
@@ -31,6 +31,8 @@ pub(crate) struct UnusableLease {
     pub file: Box<ObjectMeta>,
     pub problem: String,
     pub is_other_version: bool,
+    /// Set if a later release has written it in a format of which nothing can be read.
+    pub has_later_format: bool,
     pub is_shut_down: bool,
     /// The address of its holder, if it can be decoded and is held.
     pub address: Option<Arc<str>>,
@@ -49,6 +51,8 @@ impl UnusableLease {
             }
             _ => None,
         };
+        let has_later_format = matches!(&read,
+            Ok(Some(Err(UnreadableRecord::OtherFormat { format, .. }))) if *format > LEASE_FORMAT);
         let (problem, is_other_version, is_shut_down) = match read {
             Ok(Some(Ok(lease))) if lease.term != term => {
                 ("it names another term".into(), false, false)
@@ -67,7 +71,15 @@ impl UnusableLease {
             Ok(None) => ("it is listed, but absent".into(), false, false),
             Err(error) => (error.to_string(), false, false),
         };
-        Err(Self { term, file: file.into(), problem, is_other_version, is_shut_down, address })
+        Err(Self {
+            term,
+            file: file.into(),
+            problem,
+            is_other_version,
+            has_later_format,
+            is_shut_down,
+            address,
+        })
     }
 
     /// Tries to create the next term's lease. Whoever does reports this one, if it is damaged.
