@@ -86,7 +86,6 @@ def test_other_commits_between_edits_are_no_damage(edit, dest):
     gridshift("verify", dest)
 
 
-@pytest.mark.xfail(reason="the edit's own chunk holds the change", raises=AssertionError)
 def test_a_region_vouches_for_no_change_in_the_rest_of_its_chunk(edit, dest):
     with commit(dest) as store:
         zarr.open_group(store)["t2m"][0] = -999

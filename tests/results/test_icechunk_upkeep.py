@@ -4,19 +4,15 @@ import datetime
 import os
 import re
 import shutil
-import subprocess
 
 import icechunk
 import pytest
 import zarr
-from numcodecs import Zstd
-from zarr.core.buffer import default_buffer_prototype
-from zarr.core.sync import sync
 
 import gridshift as gs
 from support import files, gridshift, start, tree_hashes
 from support.data.archives import chunk_path, weather, write
-from support.data.repositories import commit, read, repository, snapshots
+from support.data.repositories import commit, expire, read, repository, snapshots
 from support.faults import Held
 
 MIN, MAX = ("--by=month", "--reduce=min"), ("--by=month", "--reduce=max")
@@ -32,13 +28,6 @@ def source(tmp_path):
 def dest(cluster, source, tmp_path):
     cluster.run(source, path := tmp_path / "out.icechunk", *MIN)
     return path
-
-
-def expire(dest, collect=True):
-    now = datetime.datetime.now(datetime.UTC)
-    assert repository(dest).expire_snapshots(now)
-    if collect:
-        repository(dest).garbage_collect(now)
 
 
 def add_mask(dest):
@@ -175,26 +164,6 @@ def test_verify_knows_the_values_after_a_collection(dest, edits, changed):
     problems = gridshift("verify", dest, status=int(bool(changed)))["findings"]
     assert [problem["key"] for problem in problems] == [f"/{changed}"] * bool(changed)
     assert len(files(dest / "__gridshift/contents/edit")) <= 1
-
-
-@pytest.mark.xfail(reason="only the checksums of its files are left", raises=AssertionError)
-def test_a_chunk_in_other_bytes_is_no_damage_after_a_collection(dest):
-    with commit(dest) as store:
-        stored = sync(store.get(key := "t2m/c/0/0/0", default_buffer_prototype()))
-        again = Zstd(level=1, checksum=True).encode(Zstd().decode(stored.to_bytes()))
-        sync(store.set(key, type(stored).from_bytes(again)))
-    expire(dest)
-    gridshift("verify", dest)
-
-
-@pytest.mark.xfail(reason="only a coordinate of one chunk has a digest", raises=AssertionError)
-def test_verify_knows_a_long_coordinate_after_a_collection(cluster, tmp_path):
-    source = write(weather(2, (40_000, 1)), tmp_path / "in", {})
-    cluster.run(source, dest := tmp_path / "out.icechunk", *MAX)
-    with commit(dest) as store:
-        zarr.open_array(store, path="lat")[-1] = -999
-    expire(dest)
-    gridshift("verify", dest, status=1)
 
 
 def test_an_update_still_notices_an_edit_after_expiry(cluster, source, dest):
@@ -370,27 +339,6 @@ def test_appends_that_a_commit_has_displaced_are_kept_on_a_branch(cluster, sourc
     snapshot = re.search(r"lost-(\w+)", str(refused.value))[1]
     assert read(dest, snapshot).t2m.equals(weather().t2m[:3])
     append_day(source, dest, 1)
-
-
-@pytest.mark.skipif(not shutil.which("strace"), reason="run `make strace` as root")
-@pytest.mark.xfail(reason="NFS cannot exchange two files", raises=KeyError)
-def test_a_commit_just_before_gridshifts_stays_on_nfs(new_cluster, source, dest):
-    cluster = new_cluster(1)
-    strace = ["strace", "-f", "-y", f"-p{cluster.nodes[0].pid}", "-P", dest]
-    strace += ["--trace=renameat,renameat2", "--inject=renameat2:error=EINVAL"]
-    strace += ["--inject=renameat:delay_enter=500s"]
-    with subprocess.Popen(strace, stderr=subprocess.PIPE, bufsize=0) as tracer:
-        try:
-            assert b"attached" in tracer.stderr.readline()
-            job, seen = cluster.submit(source, dest, *MAX, "--update"), b""
-            while not re.search(rb'renameat\(.*"repo"', seen):
-                seen += (sent := tracer.stderr.read(4096))
-                assert sent
-            add_title(dest)
-        finally:
-            tracer.kill()
-    cluster.wait(job)
-    assert read(dest).attrs["title"] == "theirs"
 
 
 def test_a_commit_that_the_owner_has_undone_stays_undone(dest):

@@ -70,6 +70,7 @@ class Patch(BasicStore):
                 for key in (*self._written, *self.taken)
                 if key.partition("/")[0] in self.rewritten_arrays and not key.endswith(DOCUMENTS)
             ],
+            "merged": list(self._written - self.unread),
             "seen": self._seen,
             "folders": {
                 result: self.taken,

@@ -1,6 +1,7 @@
 """Icechunk repositories as Icechunk's own package sees them."""
 
 import contextlib
+import datetime
 
 import xarray as xr
 
@@ -21,6 +22,14 @@ def read(path, snapshot=None, **options) -> xr.Dataset:
     version = {"snapshot_id": snapshot} if snapshot else {"branch": "main"}
     store = repository(path).readonly_session(**version).store
     return xr.open_zarr(store, consolidated=False, chunks=None, **options).load()
+
+
+def expire(path, collect=True):
+    """Expires all snapshots but the newest, and removes the files that only those have named."""
+    now = datetime.datetime.now(datetime.UTC)
+    assert repository(path).expire_snapshots(now)
+    if collect:
+        repository(path).garbage_collect(now)
 
 
 @contextlib.contextmanager

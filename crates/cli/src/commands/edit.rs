@@ -54,6 +54,7 @@ struct PatchFile {
     documents: BTreeSet<String>,
     #[serde(default)]
     rewritten: BTreeSet<String>,
+    merged: BTreeSet<String>,
     seen: BTreeMap<String, Option<u128>>,
     /// By folder, the keys in DEST, each with its key in that folder.
     folders: BTreeMap<String, BTreeMap<String, String>>,
@@ -113,6 +114,7 @@ fn read_patch(plan: PathBuf) -> Result<Patch> {
     let file: PatchFile = serde_json::from_slice(&std::fs::read(plan)?)?;
     let mut patch = Patch::new(file.base, file.request, file.description);
     (patch.documents, patch.rewritten, patch.seen) = (file.documents, file.rewritten, file.seen);
+    patch.merged = file.merged;
     for (folder, keys) in file.folders {
         patch.add(destination(&folder.parse()?)?, keys);
     }

@@ -20,6 +20,7 @@ use icechunk_format::{
 
 use super::{
     BRANCH, Repository,
+    audit::{Audit, audit_key},
     file::{VERSION, encode},
     node::{Nodes, manifests_of},
     references::indices_in,
@@ -60,12 +61,13 @@ impl Repository<'_> {
         self.tip().await?.ok_or_else(|| self.refusal("was deleted meanwhile"))
     }
 
-    /// Commits `tree` as the child of `tip`. `None` if the head has changed since `tip` was read.
+    /// Commits `tree` as the child of `tip`, with an edit's `audit` of it. `None` if the head has changed since
+    /// `tip` was read.
     pub(super) async fn commit_on(
         self,
         tip: &Tip,
         tree: &Tree,
-        (origin, message): (&Origin, &str),
+        (origin, message, audit): (&Origin, &str, Option<&Audit>),
         claim: Option<Claim>,
     ) -> Result<Option<SnapshotId>> {
         self.check_allows(tip, &tree.nodes)?;
@@ -101,13 +103,21 @@ impl Repository<'_> {
             Ok((snapshot, info))
         })?;
         let backup = format!("overwritten/{backup}");
+        let record_audit = async {
+            let Some(audit) = audit else { return Ok(()) };
+            self.files.write(&audit_key(&id), audit.encode()).await
+        };
         try_join!(
+            record_audit,
             self.keep_copy_of(&snapshot, origin),
             self.write_snapshot(&snapshot, &tip.tree, &tree.nodes),
             self.files.write(&backup, tip.head.bytes.clone()),
         )?;
         let head = encode(FileTypeBin::RepoInfo, info.bytes());
-        let is_swapped = self.files.swap_head(&tip.head, head, claim).await?;
+        let is_swapped = self.files.swap_head((&tip.head, head), claim, &[]).await?;
+        if !is_swapped {
+            self.restore_displaced_heads(claim).boxed().await?;
+        }
         if Box::pin(self.is_other_program_committing(tip, &id)).await? {
             tokio::time::sleep(OTHER_COMMIT_TIME).await;
         } else if is_swapped && self.dest.location().as_path().is_none() {

@@ -102,6 +102,7 @@ impl Repository<'_> {
     /// Puts the displaced commits back on the main branch. Fails, once, for an edit that cannot go there.
     pub(super) async fn restore_displaced(self, claim: Option<Claim>) -> Result<()> {
         for _ in 0..MAX_ATTEMPTS {
+            Box::pin(self.restore_displaced_heads(claim)).await?;
             let all = self.displaced().await?;
             let oldest = all.iter().find(|own| all.iter().all(|other| other.id != own.parent));
             let Some(oldest) = oldest else { return Ok(()) };
@@ -150,7 +151,7 @@ impl Repository<'_> {
         })?;
         self.files.write(&format!("overwritten/{backup}"), tip.head.bytes.clone()).await?;
         let head = encode(FileTypeBin::RepoInfo, info.bytes());
-        if self.files.swap_head(&tip.head, head, claim).await? && !fits {
+        if self.files.swap_head((&tip.head, head), claim, &[]).await? && !fits {
             return Err(lost(&format!("is now on the branch {branch}")));
         }
         Ok(())

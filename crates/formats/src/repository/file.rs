@@ -65,6 +65,9 @@ fn flatbuffer_of(file: &[u8], kind: FileTypeBin, max_bytes: u64) -> Result<Parse
             .map(|head| decoded_size::check_head(head, max_decoded_bytes)),
         FileTypeBin::Snapshot => root_with_opts::<generated::Snapshot>(limits, &buffer)
             .map(|root| decoded_size::check_snapshot(root, version == VERSION, max_decoded_bytes)),
+        FileTypeBin::TransactionLog => {
+            root_with_opts::<generated::TransactionLog>(limits, &buffer).map(|_| Ok(()))
+        }
         _ => root_with_opts::<generated::Manifest>(limits, &buffer).map(|_| Ok(())),
     };
     Ok(verified.map_err(|error| error.to_string())?.map(|()| (version, buffer)))

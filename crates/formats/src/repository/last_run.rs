@@ -17,16 +17,19 @@ use icechunk_format::{
 };
 
 use super::{
-    Repository,
+    RECORDS, Repository,
     file::encode,
     record_key,
     tip::{Origin, Run, Tip, Tree},
 };
 
-/// The folder of the bookkeeping that holds the copies of the runs' snapshots.
-const COPIES: &str = "contents";
 /// The folder that holds the copy of the newest edit's snapshot.
 const EDITS_COPIES: &str = "contents/edit";
+
+/// The keys that the copy of the snapshot `id` has if a run has made it, and if an edit has.
+pub(super) fn copy_keys(id: &SnapshotId) -> [String; 2] {
+    [RECORDS, EDITS_COPIES].map(|folder| record_key(folder, id.0))
+}
 
 /// The newest snapshot of the main branch that a job has made.
 #[derive(Default)]
@@ -38,7 +41,7 @@ pub(super) struct LastRun {
 impl Repository<'_> {
     /// Keeps a `snapshot` of this `origin` where Icechunk's garbage collection does not look.
     pub(super) async fn keep_copy_of(self, snapshot: &Snapshot, origin: &Origin) -> Result<()> {
-        let folder = if matches!(origin, Origin::Run(_)) { COPIES } else { EDITS_COPIES };
+        let folder = if matches!(origin, Origin::Run(_)) { RECORDS } else { EDITS_COPIES };
         let file = encode(FileTypeBin::Snapshot, snapshot.bytes());
         self.files.write(&record_key(folder, snapshot.id().0), file).await
     }
@@ -51,45 +54,18 @@ impl Repository<'_> {
         self.files.remove(&format!("{BOOKKEEPING}/{EDITS_COPIES}"), vec![key]).await
     }
 
-    /// What Gridshift has last committed to the main branch, whose `last` run is known, also if that has been
-    /// amended or has expired. `None` if the branch `may_be_edited`, and nothing is left of such an edit. The
-    /// `skipped` newest snapshots are left out.
-    pub(super) async fn last_written(
-        self,
-        (tip, skipped): (&Tip, usize),
-        last: &LastRun,
-        may_be_edited: bool,
-    ) -> Result<Option<Tree>> {
-        let copies = self.files.keys_in(&format!("{BOOKKEEPING}/{COPIES}"), |_| true).await?;
-        let (mut amended, mut has_passed_one) = (self.amendments(tip)?, false);
-        for snapshot in &tip.history[skipped..] {
-            if Origin::of(&snapshot.metadata).is_some() {
-                let is_known = !(has_passed_one && may_be_edited);
-                return Ok(if is_known { Some(self.tree(&snapshot.id).await?) } else { None });
-            }
-            let expired = snapshot.pruned_ancestor_tx_logs.iter().rev();
-            for (at, id) in [&snapshot.id].into_iter().chain(expired).enumerate() {
-                let gone = std::iter::successors(Some(id.clone()), |id| amended.remove(id));
-                for id in gone.skip(usize::from(at == 0)).collect::<Vec<_>>() {
-                    let [of_edit, of_run] = [EDITS_COPIES, COPIES].map(|own| record_key(own, id.0));
-                    if copies.contains(&of_edit) {
-                        return Ok(self.own_snapshot(of_edit).await?.map(|(_, tree)| tree));
-                    }
-                    if copies.contains(&of_run) {
-                        return Ok(Some(last.tree.clone()).filter(|_| !may_be_edited));
-                    }
-                    // Gridshift 0.7.0 kept no copies.
-                    if at == 0
-                        && let Some((_, tree)) =
-                            self.own_snapshot(format!("snapshots/{id}")).await?
-                    {
-                        return Ok(Some(tree));
-                    }
-                    has_passed_one = true;
-                }
+    /// Every snapshot that the main branch was made from, newest first, also those that were amended or expired.
+    pub(super) fn lineage(self, tip: &Tip) -> Result<Vec<SnapshotId>> {
+        let (mut amended, mut lineage) = (self.amendments(tip)?, Vec::new());
+        for snapshot in &tip.history {
+            for id in
+                [&snapshot.id].into_iter().chain(snapshot.pruned_ancestor_tx_logs.iter().rev())
+            {
+                lineage.extend(std::iter::successors(Some(id.clone()), |id| amended.remove(id)));
             }
         }
-        Ok(Some(last.tree.clone()).filter(|_| !may_be_edited))
+        lineage.retain(|id| !id.is_initial());
+        Ok(lineage)
     }
 
     /// `None` if no job has committed to the main branch, or nothing is left of its snapshot.
@@ -104,7 +80,7 @@ impl Repository<'_> {
             let mut id = snapshot.id.clone();
             while let Some(replaced) = amended.remove(&id) {
                 // Gridshift 0.7.0 kept no copies.
-                for key in [record_key(COPIES, replaced.0), format!("snapshots/{replaced}")] {
+                for key in [record_key(RECORDS, replaced.0), format!("snapshots/{replaced}")] {
                     if let Some(run) = self.run_in(key).await? {
                         return Ok(Some(run));
                     }
@@ -150,12 +126,12 @@ impl Repository<'_> {
 
     /// The files that may hold those of the `expired` snapshots that jobs have made, in the same order.
     async fn files_of_runs(self, expired: &[&SnapshotId]) -> Result<Vec<String>> {
-        let copies: Vec<_> = expired.iter().map(|id| record_key(COPIES, id.0)).collect();
+        let copies: Vec<_> = expired.iter().map(|id| record_key(RECORDS, id.0)).collect();
         if copies.is_empty() {
             return Ok(copies);
         }
         let wanted: BTreeSet<_> = copies.iter().map(String::as_str).collect();
-        let folder = format!("{BOOKKEEPING}/{COPIES}");
+        let folder = format!("{BOOKKEEPING}/{RECORDS}");
         let present = self.files.keys_in(&folder, |key| wanted.contains(key)).await?;
         Ok(match copies.iter().find(|key| present.contains(*key)) {
             Some(newest) => vec![newest.clone()],
@@ -166,19 +142,20 @@ impl Repository<'_> {
 
     /// The run whose snapshot is in the file `key`, if there is such a file and a job has made it.
     async fn run_in(self, key: String) -> Result<Option<LastRun>> {
-        let Some((Origin::Run(run), tree)) = self.own_snapshot(key).await? else { return Ok(None) };
+        let Some((Some(Origin::Run(run)), tree)) = self.snapshot_in(key).await? else {
+            return Ok(None);
+        };
         Ok(Some(LastRun { run, tree }))
     }
 
-    /// The snapshot in the file `key`, if there is such a file and Gridshift has made it.
-    async fn own_snapshot(self, key: String) -> Result<Option<(Origin, Tree)>> {
+    /// The snapshot in the file `key`, if there is such a file.
+    pub(super) async fn snapshot_in(self, key: String) -> Result<Option<(Option<Origin>, Tree)>> {
         let Some(file) = self.files.read(&key, self.max_file_bytes()).await? else {
             return Ok(None);
         };
         self.decode((&key, FileTypeBin::Snapshot), &file, |version, buffer| {
             let snapshot = deserialize_snapshot(version, buffer)?;
-            let Some(origin) = Origin::of(&snapshot.metadata()?) else { return Ok(None) };
-            Ok(Some((origin, Tree::of(&snapshot)?)))
+            Ok(Some((Origin::of(&snapshot.metadata()?), Tree::of(&snapshot)?)))
         })
     }
 }

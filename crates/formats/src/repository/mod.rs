@@ -8,8 +8,12 @@
 //! **Invariant.** The head only ever names snapshots whose files are all durable, and it is replaced only
 //! by one that was made from it. So a reader sees whole results, and no commit is lost.
 
+mod audit;
 mod commit;
+mod comparison;
+mod digests;
 mod displaced;
+mod displaced_heads;
 mod edit;
 mod file;
 #[cfg(test)]
@@ -33,6 +37,8 @@ pub use self::result::RunSnapshot;
 
 /// The branch that Gridshift commits to.
 const BRANCH: &str = "main";
+/// The folder of the bookkeeping whose records outlast a garbage collection.
+const RECORDS: &str = "contents";
 
 /// The key of Gridshift's record of the Icechunk file `id`, in a `folder` of the bookkeeping.
 fn record_key(folder: &str, id: [u8; 12]) -> String {

@@ -72,6 +72,6 @@ impl Repository<'_> {
         }
         let digest = in_one_chunk(&now, chunks, self.max_file_bytes()).map(|all| xxh3_128(&all));
         let earlier = self.values_digest(&old.id, manifest).await?;
-        Ok(digest.zip(earlier).is_some_and(|(digest, earlier)| *earlier == digest.to_le_bytes()))
+        Ok(digest.is_some() && digest == earlier)
     }
 }

@@ -71,7 +71,8 @@ pub(super) fn indices_in(extents: &ManifestExtents) -> impl Iterator<Item = Chun
     })
 }
 
-fn volume(extents: &ManifestExtents) -> usize {
+/// How many indices lie within `extents`.
+pub(super) fn volume(extents: &ManifestExtents) -> usize {
     extents.iter().map(ExactSizeIterator::len).fold(1, usize::saturating_mul)
 }
 
@@ -115,18 +116,8 @@ fn coordinate_id(hash: &ManifestId, known: &ManifestFiles) -> ManifestId {
 }
 
 /// The key of the checksums of the manifest `id`: 8 bytes for each of its chunks in order, and 0 for none.
-fn checksums_key(id: &ManifestId) -> String {
+pub(super) fn checksums_key(id: &ManifestId) -> String {
     record_key("checksums", id.0)
-}
-
-/// The key of the [`Repository::values_digest`] of a coordinate's manifest `id`. It outlasts the manifest,
-/// which garbage collection removes once xarray has written the coordinate again.
-fn digest_key(id: &ManifestId) -> String {
-    checksums_key(id) + ".contents"
-}
-
-fn digest_of(values: &[u8]) -> Bytes {
-    Bytes::copy_from_slice(&xxh3_128(values).to_le_bytes())
 }
 
 impl Repository<'_> {
@@ -142,11 +133,6 @@ impl Repository<'_> {
         let has_files = chunks.values().any(|chunk| chunk.file(false).is_some());
         let id = if has_files { hash } else { coordinate_id(&hash, known) };
         let reference = ManifestRef { object_id: id.clone(), extents };
-        if let Some(only) = chunks.values().next().filter(|_| chunks.len() == 1 && !has_files)
-            && let Some(digest) = self.payload_digest(&only.payload).await?
-        {
-            self.files.write(&digest_key(&id), digest).await?;
-        }
         let key = format!("manifests/{id}");
         if let Some(info) = known.get(&id)
             && self.files.len(&key).await? == Some(info.size_bytes)
@@ -182,11 +168,6 @@ impl Repository<'_> {
         Ok((reference, info))
     }
 
-    /// The [`Self::values_digest`] that was recorded for the manifest `id`.
-    pub(super) async fn recorded_digest(self, id: &ManifestId) -> Result<Option<Bytes>> {
-        self.files.read(&digest_key(id), size_of::<u128>() as u64).await
-    }
-
     /// The checksums that were recorded for the manifest `id`, in up to `max_bytes`.
     pub(super) async fn checksums_of(
         self,
@@ -197,36 +178,33 @@ impl Repository<'_> {
         Ok(record.map(|own| own.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect()))
     }
 
-    /// A digest of the one chunk that `manifest` holds of the array `node`, however that is compressed.
-    /// `None` if the chunk cannot be read.
-    pub(super) async fn values_digest(
-        self,
-        node: &NodeId,
-        manifest: &ManifestRef,
-    ) -> Result<Option<Bytes>> {
-        if let Some(digest) = self.recorded_digest(&manifest.object_id).await? {
-            return Ok(Some(digest));
-        }
-        let chunk = self.read_manifest(node, manifest).await?.into_values().next();
-        let Some(chunk) = chunk else { return Ok(None) };
-        self.payload_digest(&chunk.payload).await
-    }
-
-    /// Like [`Self::values_digest`], for any chunk.
-    pub(super) async fn payload_digest(self, chunk: &ChunkPayload) -> Result<Option<Bytes>> {
-        Ok(self.values_in(chunk).await?.map(|values| digest_of(&values)))
+    /// The XXH3 of the [contents](Self::values_in) of `chunk`.
+    pub(super) async fn payload_digest(self, chunk: &ChunkPayload) -> Result<Option<u128>> {
+        Ok(self.values_in(chunk).await?.map(|values| xxh3_128(&values)))
     }
 
     /// The contents of `chunk`, decompressed if they are a zstd frame. `None` if they cannot be read.
     pub(super) async fn values_in(self, chunk: &ChunkPayload) -> Result<Option<Bytes>> {
-        let bytes = match chunk {
+        let bytes = self.stored_bytes(chunk).await?;
+        Ok(bytes.map(|bytes| decompress(&bytes, self.max_file_bytes()).map_or(bytes, Bytes::from)))
+    }
+
+    /// The bytes of `chunk`. `None` if they are lost, or lie outside the repository.
+    pub(super) async fn stored_bytes(self, chunk: &ChunkPayload) -> Result<Option<Bytes>> {
+        Ok(match chunk {
             ChunkPayload::Inline(bytes) => Some(bytes.clone()),
-            ChunkPayload::Ref(file) => {
-                self.files.read(&format!("chunks/{}", file.id), self.max_file_bytes()).await?
+            ChunkPayload::Ref(ChunkRef { id, offset, length }) => {
+                let max_bytes = if self.dest.location().is_confined() {
+                    self.max_file_bytes()
+                } else {
+                    u64::MAX
+                };
+                let file = self.files.read(&format!("chunks/{id}"), max_bytes).await?;
+                let range = *offset as usize..offset.saturating_add(*length) as usize;
+                file.filter(|file| range.end <= file.len()).map(|file| file.slice(range))
             }
             _ => None,
-        };
-        Ok(bytes.map(|bytes| decompress(&bytes, self.max_file_bytes()).map_or(bytes, Bytes::from)))
+        })
     }
 
     /// Whether the file of `manifest` can be read, and holds these `chunks` of the array `node`.

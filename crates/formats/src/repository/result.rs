@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use gridshift_plan::PhysicalPlan;
 use gridshift_storage::{Claim, Error, Result, ResultMetadata, chunks_digest};
 use icechunk_format::{
     ChunkId, ChunkIndices, SnapshotId,
@@ -18,10 +19,13 @@ use super::{
     merge::merge,
     node::{Nodes, ZarrKey, add_manifests, have_same_values, manifests_of, new_node},
     rechunked::take_chunks,
-    references::{Chunk, Chunks, full_boxes, indices_in, manifest_id},
+    references::{Chunk, Chunks, full_boxes, manifest_id},
     tip::{Kept, Origin, Run, Tip, Tree},
 };
-use crate::{metadata_format, zarr::write::document::DOCUMENT_NAME};
+use crate::{
+    metadata_format,
+    zarr::write::{document::DOCUMENT_NAME, reproduce::paddings},
+};
 
 /// The head holds the message of every snapshot, so each is cut to this length.
 const MAX_MESSAGE_CHARS: usize = 400;
@@ -37,6 +41,8 @@ pub struct RunSnapshot<'a> {
     pub message: &'a str,
     /// Whether the snapshot holds the result alone, whatever others have committed.
     pub overwrites: bool,
+    /// The plan that has made the chunks, if one has.
+    pub plan: Option<&'a PhysicalPlan>,
 }
 
 /// The chunks of several arrays, by the arrays' paths.
@@ -129,9 +135,10 @@ impl Repository<'_> {
             return Ok(Box::pin(stands).await?.then(|| tip.id().clone()));
         }
         self.files.keep_provenance(run.job, run.claim).await?;
-        let origin = Origin::Run(Run { job, chunks: format!("{digest:016x}"), kept });
+        let paddings = run.plan.map(paddings).unwrap_or_default();
+        let origin = Origin::Run(Run { job, chunks: format!("{digest:016x}"), paddings, kept });
         let message = format!("{:.MAX_MESSAGE_CHARS$}", run.message);
-        self.commit_on(&tip, &tree, (&origin, &message), Some(run.claim)).await
+        self.commit_on(&tip, &tree, (&origin, &message, None), Some(run.claim)).await
     }
 
     /// The snapshot of the `job` that has `claim`, if it has made one, even if that has since expired or been
@@ -174,7 +181,7 @@ impl Repository<'_> {
         };
         let sub_shuffles = stream::iter(0..claim.limits.sub_shuffles).map(of_sub_shuffle);
         let (of_coordinates, of_sub_shuffles) = futures::try_join!(
-            self.write_manifests(coordinates, &nodes, tip),
+            self.write_coordinates(coordinates, &nodes, tip).boxed(),
             sub_shuffles.buffered(self.concurrency()).try_collect::<Vec<_>>(),
         )?;
         let (mut tree, mut digest) = (Tree { nodes, ..Tree::default() }, 0_u64);
@@ -184,6 +191,25 @@ impl Repository<'_> {
             digest = digest.wrapping_add(own_digest);
         }
         Ok((tree, digest))
+    }
+
+    /// Like [`Self::write_manifests`], and records the digests of the labels.
+    async fn write_coordinates(
+        self,
+        coordinates: ChunksByArray,
+        nodes: &Nodes,
+        tip: &Tip,
+    ) -> Result<Vec<WrittenManifest>> {
+        let written = self.write_manifests(coordinates.clone(), nodes, tip).await?;
+        let (mut records, coordinates) = (Vec::new(), &coordinates);
+        for (path, manifest, _) in &written {
+            records.push(async move {
+                let known = self.fingerprints_of_labels(&coordinates[path]).await?;
+                self.record_fingerprints(&nodes[path].id, manifest, &known).await
+            });
+        }
+        stream::iter(records).buffered(self.concurrency()).try_collect::<()>().await?;
+        Ok(written)
     }
 
     /// The chunks of the sub-shuffle `index`, and their [`chunks_digest`]. Those of an earlier job are
@@ -313,7 +339,7 @@ impl Repository<'_> {
                 && self.have_same_chunks(written, chunks, &self.chunks_of(now).await?).await?);
         }
         let ([old], [new]) = (manifests_of(written), manifests_of(now)) else { return Ok(false) };
-        if old == new || old.extents != new.extents || indices_in(&old.extents).nth(1).is_some() {
+        if old == new || old.extents != new.extents {
             return Ok(false);
         }
         let old = self.values_digest(&written.id, old).await?;

@@ -1,16 +1,12 @@
-//! Whether an array that another program has written again still reads as it did (journal 3402).
+//! Whether a coordinate that another program has written again still reads as it did (journal 3402). A
+//! coordinator asks that before an update, so no C code decodes here.
 
 use gridshift_grid::Dtype;
-use gridshift_storage::{ChunkFile, Error, Result};
-use icechunk_format::{manifest::ChunkPayload, snapshot::NodeSnapshot};
+use gridshift_storage::Result;
+use icechunk_format::snapshot::NodeSnapshot;
 use serde_json::Value;
-use xxhash_rust::xxh3::xxh3_64;
 
-use super::{
-    Repository,
-    node::manifests_of,
-    references::{Chunks, indices_in},
-};
+use super::{Repository, node::manifests_of, references::Chunks};
 use crate::json;
 
 /// Whether the decompressed `chunk` of the array with this `document` holds only the fill value.
@@ -39,48 +35,6 @@ impl Repository<'_> {
             chunks.extend(self.read_manifest(&node.id, manifest).await?);
         }
         Ok(chunks)
-    }
-
-    /// Whether nothing that was recorded of the chunks of `old`, whose manifests are gone, differs in `new`.
-    pub(super) async fn matches_records(
-        self,
-        old: &NodeSnapshot,
-        new: &NodeSnapshot,
-    ) -> Result<bool> {
-        let now = match self.chunks_of(new).await {
-            // The check of every manifest reports that.
-            Err(Error::DamagedResult { .. }) => return Ok(true),
-            now => now?,
-        };
-        for manifest in manifests_of(old).iter().filter(|own| !manifests_of(new).contains(own)) {
-            let mut indices = indices_in(&manifest.extents);
-            let Some(checksums) =
-                self.checksums_of(&manifest.object_id, self.max_file_bytes()).await?
-            else {
-                let recorded = self.recorded_digest(&manifest.object_id).await?;
-                if let Some(chunk) = indices.next().and_then(|only| now.get(&only))
-                    && recorded.is_some()
-                    && recorded != self.payload_digest(&chunk.payload).await?
-                {
-                    return Ok(false);
-                }
-                continue;
-            };
-            let mut files = Vec::new();
-            for (checksum, index) in checksums.into_iter().zip(indices).filter(|own| own.0 != 0) {
-                match now.get(&index).map(|chunk| (&chunk.payload, chunk.file(false))) {
-                    Some((_, Some(file))) => {
-                        files.push(ChunkFile { checksum: Some(checksum), ..file });
-                    }
-                    Some((ChunkPayload::Inline(bytes), _)) if xxh3_64(bytes) == checksum => {}
-                    _ => return Ok(false),
-                }
-            }
-            if !self.files.check_chunks(&files).await?.is_empty() {
-                return Ok(false);
-            }
-        }
-        Ok(true)
     }
 
     /// Whether the `new` chunks of `node` have the values of the `old`, however they are compressed. Zarr

@@ -36,6 +36,9 @@ pub(super) struct Run {
     pub job: String,
     /// A digest of the names of the result's chunks.
     pub chunks: String,
+    /// See [`paddings`](crate::zarr::write::reproduce::paddings).
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub paddings: BTreeMap<String, u64>,
     #[serde(flatten)]
     pub kept: Kept,
 }

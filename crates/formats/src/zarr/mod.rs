@@ -14,6 +14,6 @@ pub use self::{
     write::{ZarrSink, encoder::ZarrEncoder},
 };
 pub(crate) use self::{
-    read::{ZarrCatalog, ZarrChunks},
+    read::{ChunkDecoder, ChunkValues, ZarrCatalog, ZarrChunks},
     write::format::ZarrDocuments,
 };

@@ -158,7 +158,8 @@ async fn run_job(
         return Ok(None);
     }
     dest.publish_revision(claim, format).await?;
-    let commit = || repository.commit_run(RunSnapshot { job, claim, message: "", overwrites });
+    let commit =
+        || repository.commit_run(RunSnapshot { job, claim, message: "", overwrites, plan: None });
     let (first, second) = futures::join!(commit(), commit());
     first.or(second).map(|snapshot| Some(Success::Run { snapshot, request }))
 }

@@ -140,7 +140,7 @@ impl Deleter<'_> {
     /// Deletes an Icechunk repository with all its history. The head goes first, so no reader begins on a
     /// snapshot that has lost files. The other names are never used again.
     async fn delete_repository(&self) -> Result<()> {
-        self.delete_bookkeeping(&repository::staged_heads()).await?;
+        self.delete_bookkeeping(&super::heads::staged_heads()).await?;
         let reused = repository::REUSED_KEYS.map(|key| vec![(key.into(), Expected::Anything)]);
         for target in reused {
             self.delete_targets(target, true).await?;

@@ -45,6 +45,7 @@ mod edit;
 mod edited_documents;
 mod generation;
 mod guard;
+mod heads;
 mod identity;
 mod install;
 mod kept;
@@ -89,6 +90,7 @@ pub use self::{
     delete::Deletion,
     earlier::{Earlier, EarlierSlots},
     edit::{EditBase, Patch},
+    heads::{DisplacedHead, Head},
     masking::ReplacedFile,
     records::{
         layout::{BOOKKEEPING, INTERMEDIATES, is_bookkeeping},
@@ -97,7 +99,7 @@ pub use self::{
         versions::{ANSWERS_VERSION, RESULT_FORMAT},
     },
     renamed_chunks::chunks_digest,
-    repository::{ChunkFile, Head, RepositoryFiles},
+    repository::{ChunkFile, RepositoryFiles},
     revision::WriteMode,
     slot::{Committed, Slot},
     update_base::UpdateBase,

@@ -1,13 +1,13 @@
-//! A DEST that is an Icechunk repository: the names of its files, and the swap of its head (journal 1580).
+//! A DEST that is an Icechunk repository: the names of its files (journal 1580).
 //!
 //! ```text
 //! repo                    the head, which names the snapshot of each branch. Only it ever changes
 //! chunks/ID               written by an owner, and never moved
 //! manifests/ snapshots/ transactions/ overwritten/
-//! __gridshift/contents/   each run's provenance, and a copy of its snapshot, which outlasts its expiry
+//! __gridshift/contents/   what outlasts an expiry: provenance, copies of snapshots, digests of values
 //! __gridshift/copy/       on a file system, hard links to the files of recent edits
 //! __gridshift/outline/    the metadata and coordinates that the next snapshot is to have
-//! __gridshift/staged/ID   on a file system, a head that is about to be renamed to `repo`
+//! __gridshift/staged/ID   on a file system, a head that is about to become `repo`, or has just been
 //! ```
 //!
 //! Claims, generations and slots are those of any DEST. The contents of Icechunk's files are the
@@ -20,16 +20,12 @@ use std::{
 };
 
 use bytes::Bytes;
-use object_store::{PutMode, UpdateVersion, path::Path};
+use object_store::path::Path;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     BOOKKEEPING, Claim, Destination, Manifest, MetadataFormat, ResultMetadata, Staged,
-    client::{
-        CONCURRENT_COMMIT_REQUESTS, DELETE_BATCH, each,
-        listing::ListedChild,
-        place::{Move, version_of},
-    },
+    client::{CONCURRENT_COMMIT_REQUESTS, each, listing::ListedChild},
     records::{
         layout::{self, Revision, SlotId},
         limits::MAX_GENERATIONS,
@@ -40,7 +36,7 @@ use crate::{
     fs::{OpenRoot, if_found},
 };
 
-const HEAD: &str = "repo";
+pub(super) const HEAD: &str = "repo";
 /// The names that every repository has: those of its head, and of its first, empty snapshot.
 pub(super) const REUSED_KEYS: [&str; 3] =
     [HEAD, "snapshots/1CECHNKREP0F1RSTCMT0", "transactions/1CECHNKREP0F1RSTCMT0"];
@@ -72,17 +68,9 @@ pub struct ChunkFile {
     pub checksum: Option<u64>,
 }
 
-/// One version of a repository's head. No two versions have the same bytes.
-#[derive(Clone, Debug)]
-pub struct Head {
-    /// The contents of the file `repo`.
-    pub bytes: Bytes,
-    version: UpdateVersion,
-}
-
 /// The files of a DEST that is an Icechunk repository.
 #[derive(Clone, Copy)]
-pub struct RepositoryFiles<'a>(&'a Destination);
+pub struct RepositoryFiles<'a>(pub(super) &'a Destination);
 
 impl Location {
     /// Whether a result at this location is written as an Icechunk repository.
@@ -127,14 +115,6 @@ fn chunk_key(id: ChunkId) -> Path {
 
 fn provenance_key(job: u64) -> String {
     format!("{BOOKKEEPING}/contents/{job:016x}.json")
-}
-
-pub(super) fn staged_heads() -> Path {
-    layout::bookkeeping().join("staged")
-}
-
-fn new_staged_head() -> Path {
-    staged_heads().join(format!("{:016x}", rand::random::<u64>()))
 }
 
 /// An empty file, which says that the job of `generation` has been [set aside](RepositoryFiles::set_aside).
@@ -233,23 +213,6 @@ impl RepositoryFiles<'_> {
         Ok(())
     }
 
-    /// The head, unless the repository has yet to be created. It may have up to `max_bytes`.
-    pub async fn head(self, max_bytes: u64) -> Result<Option<Head>> {
-        let (client, key) = (&self.0.client, Path::from(HEAD));
-        self.revalidate_names().await?;
-        // If the bytes are newer than the version, the swap fails.
-        let Some((seen, _)) = client.describe(&key).await? else { return Ok(None) };
-        let bytes = client.read(&key, max_bytes).await?;
-        Ok(bytes.map(|bytes| Head { bytes, version: version_of(&seen) }))
-    }
-
-    /// Opens DEST's folder, which makes an NFS client ask the server whether its names have changed
-    /// (close-to-open consistency, see nfs(5)). Otherwise `repo` can name a replaced head for a minute.
-    async fn revalidate_names(self) -> Result<()> {
-        let open = |root: io::Result<OpenRoot>| if_found(root.and_then(|root| root.open_folder()));
-        self.0.client.in_folder("open", open).await.map(drop)
-    }
-
     /// Records that the main branch may go on without the job of `claim`, or with `None` without the
     /// last job. Once an edit or another program has changed the result, no rerun could finish that job.
     pub async fn set_aside(self, claim: Option<Claim>) -> Result<()> {
@@ -299,89 +262,6 @@ impl RepositoryFiles<'_> {
         let (folder, wanted) = (Path::from(folder), |key: &Path| wanted(key.as_ref()));
         let keys = self.0.client.first_keys(&folder, usize::MAX, wanted).await?;
         Ok(keys.into_iter().map(String::from).collect())
-    }
-
-    /// Writes the head of an empty repository, unless there is a head.
-    ///
-    /// In a bucket no repeated request brings it back after a deletion.
-    pub async fn create_head(self, bytes: &Bytes, claim: Option<Claim>) -> Result<()> {
-        let client = &self.0.client;
-        if client.is_file_system() {
-            return client.put_if_absent(&HEAD.into(), bytes).await.map(drop);
-        }
-        let (from, len, checksum) = (new_staged_head(), bytes.len() as u64, xxh3_64(bytes));
-        client.write(&from, bytes.clone()).await?;
-        let head = [Move {
-            from: from.clone(),
-            to: HEAD.into(),
-            len,
-            checksum,
-            mode: PutMode::Create,
-            replaced: None,
-        }];
-        let placed = Box::pin(client.place(&head, 1, || self.check_is_latest(claim))).await;
-        placed.and(client.remove(&staged_heads(), vec![from]).await)
-    }
-
-    /// Makes sure that a head which another process has written survives a power loss.
-    pub async fn sync_head(self) -> Result<()> {
-        self.0.client.make_durable(&[HEAD.into()], 1).await
-    }
-
-    /// Compare-and-swap: replaces the head by `new` if it still is `old`. False unless this call is known
-    /// to have. With a `claim`, it fails if another job has begun in DEST since, or a deletion.
-    ///
-    /// A file system has no such request. There a writer stages its head, removes those of all others,
-    /// compares, and renames its own into place. Of two that both saw `old`, one has removed the other's.
-    /// Icechunk's own package takes no part in that, so a head of its that the rename displaces is put back.
-    pub async fn swap_head(self, old: &Head, new: Bytes, claim: Option<Claim>) -> Result<bool> {
-        let (client, head) = (&self.0.client, Path::from(HEAD));
-        if !client.is_file_system() {
-            self.check_is_latest(claim).await?;
-            return client.put_if(&head, &new, &PutMode::Update(old.version.clone())).await;
-        }
-        let staged = new_staged_head();
-        client.write(&staged, new).await?;
-        self.remove_staged_heads(Some(&staged)).await?;
-        let swap = async {
-            self.check_is_latest(claim).await?;
-            self.revalidate_names().await?;
-            let standing = client.checksum(&head, old.bytes.len() as u64).await?;
-            let (from, expected) = (staged.clone(), old.bytes.clone());
-            let replace = move |root: io::Result<OpenRoot>| {
-                root?.replace_if_holding(from.as_ref(), HEAD, &expected)
-            };
-            Ok(standing == Some(xxh3_64(&old.bytes))
-                && client.in_folder("publish", replace).await? == Some(true))
-        };
-        let swapped = swap.await;
-        client.remove(&staged, Vec::new()).await.and(swapped)
-    }
-
-    /// Makes every swap of the head `old` fail that has begun. False if the head has changed. A bucket needs
-    /// the `same` head in other bytes for that.
-    pub async fn revoke_swaps(self, old: &Head, same: Bytes, claim: Claim) -> Result<bool> {
-        if !self.0.client.is_file_system() {
-            return self.swap_head(old, same, Some(claim)).await;
-        }
-        self.remove_staged_heads(None).await?;
-        self.revalidate_names().await?;
-        self.sync_head().await?;
-        let standing = self.0.client.checksum(&HEAD.into(), old.bytes.len() as u64).await?;
-        Ok(standing == Some(xxh3_64(&old.bytes)))
-    }
-
-    async fn remove_staged_heads(self, spared: Option<&Path>) -> Result<()> {
-        let (client, folder) = (&self.0.client, staged_heads());
-        loop {
-            let others =
-                client.first_keys(&folder, DELETE_BATCH, |key| Some(key) != spared).await?;
-            if others.is_empty() {
-                return Ok(());
-            }
-            // Naming `folder` here would also remove the temporary files of those who are staging.
-            client.remove(&others[0].clone(), others).await?;
-        }
     }
 
     /// On a file system, the names of the snapshots that were written after the snapshot `id`, or up to `margin`

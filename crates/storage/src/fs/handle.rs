@@ -322,6 +322,11 @@ impl PathHandle {
         Ok(fs::renameat(&self.folder, &self.name, folder, name)?)
     }
 
+    /// Gives this the name of `target`, and syncs nothing.
+    pub(super) fn move_beside(&self, target: &Self) -> io::Result<()> {
+        Ok(fs::renameat(&self.folder, &self.name, &target.folder, &target.name)?)
+    }
+
     pub(super) fn sync_name(&self) -> io::Result<()> {
         self.open_parent()?.sync_all()
     }

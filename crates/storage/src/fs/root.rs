@@ -137,22 +137,38 @@ impl OpenRoot {
     /// Durably puts the file `from` in the place of `to`, which has just been seen to hold `expected`. If another
     /// program has replaced `to` since, its file is put back. False then, and if either file is gone.
     ///
-    /// A file system that cannot exchange two files gets a plain rename, which does not notice that program.
-    pub fn replace_if_holding(&self, from: &str, to: &str, expected: &[u8]) -> io::Result<bool> {
-        let replace = || {
-            let (source, target) = (self.find(from)?, self.find(to)?);
-            if !source.exchange_with(&target)? {
-                return self.rename(from, to, &RenameOptions::default()).map(|()| true);
-            }
-            let mut displaced = Vec::new();
-            let read =
-                |file: File| file.take(expected.len() as u64 + 1).read_to_end(&mut displaced);
-            if source.open().and_then(read).is_ok() && displaced == expected {
-                return target.sync_name().map(|()| true);
-            }
-            source.move_to(&target, true).map(|()| false)
+    /// No unexpected file is removed: it is left at `from`. A file system that cannot exchange two
+    /// files leaves it at `aside`, and has no file at `to` for a moment.
+    pub fn replace_if_holding(
+        &self,
+        (from, aside): (&str, &str),
+        to: &str,
+        expected: &[u8],
+    ) -> io::Result<bool> {
+        let holds_expected = |file: &PathHandle| {
+            let mut bytes = Vec::new();
+            let read = |file: File| file.take(expected.len() as u64 + 1).read_to_end(&mut bytes);
+            file.open().and_then(read).is_ok() && bytes == expected
         };
-        Ok(super::if_found(replace())?.unwrap_or(false))
+        let replace = || {
+            let (source, aside, target) = (self.find(from)?, self.find(aside)?, self.find(to)?);
+            if source.exchange_with(&target)? {
+                let is_replaced = holds_expected(&source);
+                if !is_replaced {
+                    source.exchange_with(&target)?;
+                }
+                target.sync_name()?;
+                return source.sync_name().map(|()| is_replaced);
+            }
+            target.move_beside(&aside)?;
+            let is_replaced = holds_expected(&aside) && source.move_to(&target, false).is_ok();
+            if is_replaced { aside.remove() } else { aside.move_to(&target, false) }?;
+            Ok(is_replaced)
+        };
+        match super::if_found(replace()) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(false),
+            replaced => Ok(replaced?.unwrap_or(false)),
+        }
     }
 
     /// Durably gives the file `key` these `bytes`, in one step.
@@ -233,9 +249,9 @@ fn a_file_that_another_program_has_just_replaced_is_put_back() -> io::Result<()>
     for (standing, is_replaced, left) in [("theirs", false, "theirs"), ("old", true, "ours")] {
         std::fs::write(&head, standing)?;
         std::fs::write(folder.path().join("staged"), "ours")?;
-        assert_eq!(root.replace_if_holding("staged", "head", b"old")?, is_replaced);
+        assert_eq!(root.replace_if_holding(("staged", "aside"), "head", b"old")?, is_replaced);
         assert_eq!(std::fs::read_to_string(&head)?, left);
     }
-    assert!(!root.replace_if_holding("revoked", "head", b"ours")?);
+    assert!(!root.replace_if_holding(("revoked", "aside"), "head", b"ours")?);
     Ok(())
 }

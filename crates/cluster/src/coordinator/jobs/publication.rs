@@ -23,7 +23,8 @@ pub(crate) async fn publish(dest: &Destination, job: &Job, has_passed: bool) -> 
             let message =
                 &format!("{} {}", record.submission.source, job.plan().physical.history());
             let overwrites = record.submission.mode == WriteMode::Recompute;
-            let run = RunSnapshot { job: job.id().0, claim, message, overwrites };
+            let plan = Some(&job.plan().physical);
+            let run = RunSnapshot { job: job.id().0, claim, message, overwrites, plan };
             repository.commit_run(run).await?;
         }
         Ok(has_passed)

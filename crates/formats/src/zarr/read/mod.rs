@@ -7,6 +7,7 @@
 mod absent_labels;
 mod catalog;
 mod chunk_grid;
+mod chunk_values;
 mod chunks;
 mod codecs;
 mod coordinate_digests;
@@ -19,5 +20,9 @@ mod metadata;
 mod old_result;
 mod region;
 
-pub(crate) use self::{catalog::ZarrCatalog, chunks::ZarrChunks};
+pub(crate) use self::{
+    catalog::ZarrCatalog,
+    chunk_values::{ChunkDecoder, ChunkValues},
+    chunks::ZarrChunks,
+};
 pub use self::{descriptor::ZarrArray, extended_files::extended_files};

@@ -28,6 +28,7 @@ pub(crate) mod hierarchy;
 pub(crate) mod metadata;
 pub(crate) mod read_back;
 mod recode;
+pub(crate) mod reproduce;
 pub(crate) mod shard;
 #[cfg(test)]
 mod tests;

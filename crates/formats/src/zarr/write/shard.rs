@@ -38,8 +38,20 @@ impl ShardShape {
     /// The index of `shard`, given the `lengths` of its tiles' encoded chunks.
     pub fn index_of_tiles(&self, order: &[usize], shard: &Shard, lengths: &[u64]) -> Vec<u8> {
         assert_eq!(lengths.len(), shard.tiles.len(), "one length for each tile");
+        self.index_of(
+            order,
+            shard.tiles.iter().map(|(_, place)| place).zip(lengths.iter().copied()),
+        )
+    }
+
+    /// The index of a shard whose `chunks` follow each other, given the place and the length of each.
+    pub fn index_of<'a>(
+        &self,
+        order: &[usize],
+        chunks: impl Iterator<Item = (&'a Vec<u64>, u64)>,
+    ) -> Vec<u8> {
         let mut index = ShardIndexWriter::new(self);
-        for ((_, place), &length) in shard.tiles.iter().zip(lengths) {
+        for (place, length) in chunks {
             index.append(self.entry_of(order, place), length);
         }
         index.into_bytes()

@@ -25,6 +25,8 @@ pub struct Patch {
     pub documents: BTreeSet<String>,
     /// The keys in which values that readers see may change, and not only be added.
     pub rewritten: BTreeSet<String>,
+    /// The keys whose new objects keep a part of the old ones.
+    pub merged: BTreeSet<String>,
     /// The [hash](crate::Sha256) of each object that was read to make its successor. `None` if it was absent.
     pub seen: BTreeMap<String, Option<u128>>,
     /// For each key, the folder that holds its object, and its key there.
@@ -35,9 +37,9 @@ pub struct Patch {
 impl Patch {
     /// A patch without any object.
     pub fn new(base: Option<String>, request: u128, description: String) -> Self {
-        let (documents, rewritten, seen, objects) = Default::default();
+        let (documents, rewritten, merged, seen, objects) = Default::default();
         let memory = RecordBudget::new(MAX_BYTES_AT_ONCE);
-        Self { base, request, description, documents, rewritten, seen, objects, memory }
+        Self { base, request, description, documents, rewritten, merged, seen, objects, memory }
     }
 
     /// Adds objects of `folder`. Each of `keys` is a key in the store, and the key in `folder`.
