@@ -389,7 +389,8 @@ def test_the_values_of_an_operand_identify_the_request(paths, cluster, tmp_path)
 def test_weighted(compare, code):
     result, theirs = compare(code)
     if isinstance(theirs, xr.DataArray) and "of_weights" not in code:
-        assert result[theirs.name].attrs["units"] in ("K", "mm")
+        units = result[theirs.name].attrs.get("units")
+        assert units in ((None,) if ").sum(" in code else ("K", "mm"))
 
 
 @pytest.mark.parametrize(
