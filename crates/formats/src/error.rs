@@ -67,6 +67,7 @@ impl Error {
                         | SourceError::Unlisted(_)
                         | SourceError::UnknownField { .. }
                         | SourceError::Unsupported { .. }
+                        | SourceError::Unusable { .. }
                         | SourceError::FileSet { .. }
                         | SourceError::TimeOverlap { .. }
                         | SourceError::Compressed { .. }
@@ -238,6 +239,17 @@ pub enum SourceError {
         problem: String,
     },
 
+    /// A source, or a part of one, that cannot be read for a reason with a remedy of its own.
+    #[error("cannot read {location}: {problem}\n  {advice}")]
+    Unusable {
+        /// The source or the array.
+        location: Location,
+        /// What is wrong.
+        problem: String,
+        /// What to do, in whole sentences.
+        advice: &'static str,
+    },
+
     /// An input chunk that is not in the store.
     #[error("{}", Failure::from(self))]
     Absent(String),
@@ -346,6 +358,14 @@ impl SourceError {
         Self::Unsupported { array, problem: problem.to_string() }.into()
     }
 
+    pub(crate) fn unusable(
+        location: Location,
+        problem: impl Display,
+        advice: &'static str,
+    ) -> Error {
+        Self::Unusable { location, problem: problem.to_string(), advice }.into()
+    }
+
     pub(crate) fn corrupt(chunk: impl Display, problem: impl Display) -> Error {
         Self::Corrupt { chunk: chunk.to_string(), problem: problem.to_string() }.into()
     }
@@ -393,6 +413,7 @@ impl From<&SourceError> for Failure {
             | SourceError::UnknownField { object: location, .. }
             | SourceError::Compressed { file: location, .. }
             | SourceError::TimeOverlap { file: location, .. }
+            | SourceError::Unusable { location, .. }
             | SourceError::FileSet { location, .. } => plain(UnsupportedSource).about(location),
             SourceError::File { file, .. } | SourceError::DamagedTable(file) => {
                 plain(CorruptInput).about(file)

@@ -69,7 +69,9 @@ pub(crate) async fn open(objects: &ObjectReader, path: &str) -> Result<Option<Vi
         };
     let unknown = || {
         let problem = format!("it has no branch, tag or snapshot {name}");
-        SourceError::unsupported(objects.address(""), problem)
+        let advice = "Check the name after the @. It cannot have a slash, so name such a branch by \
+                      the id of its snapshot.";
+        SourceError::unusable(objects.address(""), problem, advice)
     };
     let id = named.clone().or_else(|| SnapshotId::try_from(name).ok()).ok_or_else(unknown)?;
     let key = format!("snapshots/{id}");

@@ -57,6 +57,12 @@ class Target:
             if unfinished and unfinished.leaves_an_array_short(store_of(location)):
                 options = ["--give-up", unfinished.version]
         target = cls._open(location, *options)
+        is_v3 = target.store is not None and target.zarr_format == 3
+        if is_v3 and read_document(target.group(), ".zgroup"):
+            raise RequestRefused(
+                f"{location} has metadata of Zarr formats 2 and 3, and an edit would outdate one\n"
+                "  Copy it to a new store with to_zarr, and edit that."
+            )
         if target.given_up:
             unfinished = Unfinished(target.given_up["description"], "", ())
         if unfinished is None or target.store is None:

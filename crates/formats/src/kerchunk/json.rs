@@ -64,7 +64,8 @@ pub(crate) async fn open(objects: &ObjectReader, key: &str, group: &str) -> Resu
     for_each_member(&text, keep).map_err(fault)?;
     let field = |name| fields.get(name).map(|value: &&RawValue| value.get());
     let parsed = |name| field(name).and_then(|text| serde_json::from_str::<Value>(text).ok());
-    let unsupported = |problem| Err(SourceError::unsupported(address.clone(), problem));
+    let advice = "Write them again as plain references of version 1.";
+    let unsupported = |problem| Err(SourceError::unusable(address.clone(), problem, advice));
     let references = match field("version") {
         None => &text,
         Some("1") => field("refs").unwrap_or("{}"),

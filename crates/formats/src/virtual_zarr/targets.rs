@@ -69,16 +69,18 @@ impl Targets {
 
     /// The folder and the name under which the job may read `url`.
     async fn permit(&self, stores: &dyn StoreProvider, url: &str) -> Result<(Location, String)> {
+        let advice = "Write the references again, with each file's own absolute path or URL.";
         let unusable = |problem: &str| {
             let problem = format!("it refers to {url:.MAX_ADDRESS_BYTES$}, which {problem}");
-            SourceError::unsupported(self.store.address.clone(), problem)
+            SourceError::unusable(self.store.address.clone(), problem, advice)
         };
         if !url.contains("://") && !url.starts_with('/') || url.starts_with("file://.") {
             return Err(unusable("is a relative path"));
         }
         // The parser's own message leaves out any secret in the URL.
         let malformed = |error| {
-            SourceError::unsupported(self.store.address.clone(), format!("as to a target, {error}"))
+            let problem = format!("as to a target, {error}");
+            SourceError::unusable(self.store.address.clone(), problem, advice)
         };
         let location = if self.store.folder.is_confined() {
             assert_ne!(self.access, ReadAccess::Anywhere, "a user's source has the user's access");

@@ -16,6 +16,8 @@ use super::{
 };
 use crate::{Error, Result, SourceError, zarr::ZarrChunks};
 
+const SELECT_LESS: &str = "Select a part of it for each job.";
+
 const PART_ROWS: u64 = (PAGE_ROWS * PART_PAGES) as u64;
 /// A request that reads more chunks of one array is refused.
 const MAX_ROWS: u64 = 1 << 26;
@@ -37,7 +39,7 @@ pub(super) async fn write_table(
     let rows = product(numbers.0.iter().map(length));
     if rows > MAX_ROWS {
         let problem = format!("the request reads more than {MAX_ROWS} of its chunks");
-        return Err(SourceError::unsupported(address, problem));
+        return Err(SourceError::unusable(address, problem, SELECT_LESS));
     }
     let (store, mut page_bytes, mut roots) = (stores.store(folder)?, Vec::new(), Vec::new());
     let (mut table_bytes, mut hash) = (0, Sha256::default());
@@ -70,14 +72,14 @@ pub(super) async fn write_table(
             .for_each(|folder| cover(&mut roots, folder));
         if roots.len() > MAX_ROOTS {
             let problem = format!("its chunks lie in more than {MAX_ROOTS} buckets or hosts");
-            return Err(SourceError::unsupported(address, problem));
+            return Err(SourceError::unusable(address, problem, SELECT_LESS));
         }
         let (longest, bytes) = encode_part(part as usize, &references, &pinned);
         table_bytes += bytes.len();
         hash.update(&bytes);
         if address.is_confined() && table_bytes > MAX_CONFINED_TABLE_BYTES {
             let problem = "the references that the request reads take over 256 MiB";
-            return Err(SourceError::unsupported(address, problem));
+            return Err(SourceError::unusable(address, problem, SELECT_LESS));
         }
         let (key, bytes) = (part.to_string(), PutPayload::from(bytes));
         let put = || async {

@@ -16,13 +16,16 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 use zarrs::array::{ArrayMetadata, ArrayMetadataV2, ArrayMetadataV3};
 
-use super::{chunk_grid, codecs};
+use super::{chunk_grid, codecs, migrated};
 use crate::{Attributes, Result, SourceError, cf::decode::coordinate_names, json, zarr::data_type};
 
 /// How many arrays' metadata the planner reads at once.
 const CONCURRENT_METADATA_READS: usize = 32;
 /// A larger metadata document is reported as malformed without being read.
 const MAX_DOCUMENT_BYTES: u64 = 256 << 20;
+
+/// The attribute in which xarray names an array's dimensions in version 2.
+pub(super) const DIMENSIONS: &str = "_ARRAY_DIMENSIONS";
 
 /// The fields of a group's document in version 3. zarr-python may write `consolidated_metadata` as null.
 const GROUP_FIELDS: [&str; 4] = ["zarr_format", "node_type", "attributes", "consolidated_metadata"];
@@ -93,17 +96,15 @@ pub(crate) async fn describe(
 pub(crate) async fn list(objects: &ObjectReader) -> Result<GroupListing> {
     let location = &objects.address("");
     let documents = DocumentReader { location, objects, confirms_absence: false };
-    for format in [ZarrFormat::V3, ZarrFormat::V2] {
-        if let Some(array) = documents.array(format, "").await? {
-            let arrays = BTreeMap::from([(lone_name(location), Ok(array))]);
-            return Ok(GroupListing { attributes: Attributes::new(), arrays });
+    let listing = match documents.listing(ZarrFormat::V3).await? {
+        Some(new) if migrated::has_migrated(&new) => {
+            let old = Box::pin(documents.listing(ZarrFormat::V2)).await?;
+            Some(migrated::reconcile(location, new, old)?)
         }
-        if let Some((attributes, copies)) = documents.group(format).await? {
-            let arrays = documents.members(format, copies).await?;
-            return Ok(GroupListing { attributes, arrays });
-        }
-    }
-    Err(SourceError::UnknownFormat(location.clone()).into())
+        None => Box::pin(documents.listing(ZarrFormat::V2)).await?,
+        listing => listing,
+    };
+    Ok(listing.ok_or_else(|| SourceError::UnknownFormat(location.clone()))?)
 }
 
 /// The variable name of a lone array, from its folder: `t2m` for both `era.zarr/t2m` and
@@ -126,6 +127,16 @@ struct DocumentReader<'a> {
 }
 
 impl DocumentReader<'_> {
+    /// The group or the lone array at the root, if that has metadata of this `format`.
+    async fn listing(&self, format: ZarrFormat) -> Result<Option<GroupListing>> {
+        if let Some(array) = self.array(format, "").await? {
+            let arrays = BTreeMap::from([(lone_name(self.location), Ok(array))]);
+            return Ok(Some(GroupListing { attributes: Attributes::new(), arrays }));
+        }
+        let Some((attributes, copies)) = self.group(format).await? else { return Ok(None) };
+        Ok(Some(GroupListing { attributes, arrays: self.members(format, copies).await? }))
+    }
+
     /// The group's attributes, and the consolidated metadata if its document has that too.
     async fn group(&self, format: ZarrFormat) -> Result<Option<(Attributes, Option<Attributes>)>> {
         match format {
@@ -288,7 +299,7 @@ impl DocumentReader<'_> {
                 let (attributes, version) = self.versioned(&key).await?;
                 documents.push((key.clone(), version));
                 let mut attributes = attributes.unwrap_or_default();
-                let names = attributes.remove("_ARRAY_DIMENSIONS").unwrap_or_default();
+                let names = attributes.remove(DIMENSIONS).unwrap_or_default();
                 (v2.shape.len(), self.typed(&key, names)?, attributes, v2.into())
             }
         };

@@ -17,6 +17,7 @@ mod fingerprint;
 #[cfg(test)]
 mod fuzz;
 mod metadata;
+mod migrated;
 mod old_result;
 mod region;
 
