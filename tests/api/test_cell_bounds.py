@@ -249,6 +249,15 @@ def test_periods_that_are_lagged_by_one_lose_their_bounds(names):
     assert "time_bounds" not in daily.assign_coords(time=daily.time + np.timedelta64(1, "D"))
 
 
+def test_times_that_are_taken_from_their_bounds_keep_them(names):
+    daily = names["ds"].resample(time="D").mean()
+    side = daily.time_bounds.dims[1]
+    at_ends = daily.assign_coords(time=daily.time_bounds.isel({side: 1}))
+    at_starts = at_ends.assign_coords(time=at_ends.time_bounds.isel({side: 0}))
+    np.testing.assert_array_equal(at_ends.time_bounds, daily.time_bounds)
+    xr.testing.assert_equal(at_starts.time_bounds, daily.time_bounds)
+
+
 def test_a_file_has_no_bounds_of_which_some_are_unknown(names, tmp_path):
     wider = names["x"].isel(lat=slice(3, 9)).reindex_like(names["ones"], fill_value=0)
     stored = xr.load_dataset(*wider.to_netcdf(tmp_path / "out.nc"))

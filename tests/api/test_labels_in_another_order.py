@@ -279,12 +279,6 @@ def test_values_in_different_units_are_not_combined(both, code):
     assert "units" not in both.ours(code).attrs
 
 
-@pytest.mark.xfail(reason="it is left out, with a warning", raises=AssertionError)
-def test_a_dataset_keeps_a_variable_of_text(tmp_path):
-    xr.Dataset({"t": ("station", [1.0]), "name": ("station", ["Oslo"])}).to_zarr(tmp_path / "in")
-    assert "name" in gridshift.source(tmp_path / "in").compute()
-
-
 def test_a_shared_coordinate_has_the_axes_of_the_first_operand(both):
     code = "t[0].assign_coords(z=zone.T) + t.assign_coords(z=zone)"
     assert both.ours(code).z.dims == eval(code, both.eager).z.dims

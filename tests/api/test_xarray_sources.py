@@ -283,7 +283,7 @@ def test_an_inlined_graph_is_not_run(home, monkeypatch):
     assert opened["t2m"].shape not in reads
 
 
-def test_a_scalar_of_text_is_left_out_with_a_warning():
+def test_a_scalar_of_text_is_not_among_the_variables():
     with pytest.warns(UserWarning, match="leaving out model"):
         assert list(gridshift.source(weather(2).assign(model="ERA5"))) == ["t2m"]
 

@@ -58,6 +58,7 @@ pub async fn open_catalog(
     joined.note_gaps_in_file_sets(query);
     joined.label_times(query).await?;
     joined.read_new_indexes(query).await?;
+    joined.schema().check_none_is_left_out(query)?;
     joined.schema().check_units(query)?;
     if let Some(plan) = &query.pinning_plan {
         Box::pin(pins::check(&joined, plan)).await?;

@@ -63,12 +63,18 @@ def by_label(array: Any, coordinates: Mapping[Hashable, Any]) -> dict[Hashable, 
 
 
 def by_position(
-    array: Request, coordinates: Mapping[Hashable, xr.Variable]
+    array: Request, coordinates: Mapping[Hashable, xr.Variable], given: Mapping[Any, Any]
 ) -> dict[Hashable, Bounds | None]:
-    """The bounds of `array`, for new `coordinates` that still label the same cells."""
+    """The bounds of `array`, for new `coordinates` that still label the same cells.
+
+    Labels that were `given` as one side of the bounds do, although a lag has the same numbers.
+    """
     before = array._template().coords.variables
     return {
-        name: bounds.relabelled(before[name].values, coordinates[name].values)
+        name: bounds
+        if getattr(given.get(name), "name", None) == bounds.name
+        and any(np.array_equal(side, coordinates[name].values.ravel()) for side in bounds.pairs.T)
+        else bounds.relabelled(before[name].values, coordinates[name].values)
         for name, bounds in known_to(array, coordinates).items()
         if before[name].dims == coordinates[name].dims
     }

@@ -50,7 +50,7 @@ from gridshift.api.logical_plan import with_all_inputs
 from gridshift.api.map_blocks import MapBlocks
 from gridshift.api.operands import LITERAL_NAME, literal, without_coordinates_of
 from gridshift.api.positions import Positions
-from gridshift.api.reductions import Dims, is_false
+from gridshift.api.reductions import Dims, NotSupported, is_false
 from gridshift.api.registry import reductions
 from gridshift.api.regridding import Regridding
 from gridshift.api.reindex import with_more_attributes
@@ -76,6 +76,10 @@ class Lazy(
         if not name.startswith("_") and name not in reductions():
             if isinstance(self, Dataset) and name in self._written:
                 return self[name]
+            if name in self._unreadable:
+                raise NotSupported(
+                    escape(f"{name} cannot be read: {self._unreadable[name].reason}")
+                )
             if not hasattr(self._in_xarray, name):
                 if name in {*self._template().coords, *self.sizes}:
                     return self._coordinate(name)
@@ -220,8 +224,8 @@ class Lazy(
             )
             dataset._attributes = datasets[0]._attributes
             dataset._unreadable = {
-                name: reason
-                for name, reason in dataset._made_of(*datasets)._unreadable.items()
+                name: own
+                for name, own in dataset._made_of(*datasets)._unreadable.items()
                 if all(name in {*other._written, *other._unreadable} for other in datasets)
             }
             # An operand may give a variable a dimension without the Dataset's coordinates.
@@ -398,7 +402,8 @@ class Dataset(Lazy, DatasetShorthands):
         """The variables of the sources that cannot be read, each with the reason."""
         nodes = with_all_inputs(variable.node for variable in self._written.values())
         sources = (node.opened for node in nodes if node.opened)
-        return {name: reason for opened in sources for name, reason in opened.left_out.items()}
+        reasons = {name: reason for opened in sources for name, reason in opened.left_out.items()}
+        return reasons | {name: own.reason for name, own in self._unreadable.items()}
 
     def _lacks(self, key: Any) -> RequestRefused:
         for name, reason in _without(self._left_out(), self._written).items():
@@ -441,7 +446,7 @@ class Dataset(Lazy, DatasetShorthands):
         if isinstance(others, Dataset) and others.keys() - self.keys():
             added = {name: it for name, it in others._written.items() if name not in self._written}
             combined._put_together(combined._written | added)
-        return combined
+        return combined._made_of(self, others)
 
     def to_dataarray(self, dim: str = "variable", name: str | None = None) -> DataArray:
         """The variables along a new first dimension, broadcast against each other."""
@@ -487,8 +492,8 @@ class Dataset(Lazy, DatasetShorthands):
         self._stop_sharing(name)
 
 
-def _without(reasons: Mapping[str, str], names: Container[str]) -> dict[str, str]:
-    return {name: reason for name, reason in reasons.items() if name not in names}
+def _without(by_name: Mapping[str, Any], names: Container[str]) -> dict[str, Any]:
+    return {name: own for name, own in by_name.items() if name not in names}
 
 
 def _check_names(names: Iterable[Hashable]) -> None:

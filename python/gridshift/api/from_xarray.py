@@ -27,6 +27,7 @@ from gridshift.api.open_files import is_still_at
 from gridshift.api.operands import check_are_plain, encodable, scalar
 from gridshift.api.origins import Origin
 from gridshift.api.provenance import Leaf, NotFromFiles, Piece, pieces
+from gridshift.api.request import Unreadable
 from gridshift.api.undecoded import coding_in
 from gridshift.api.user_functions import plain_attributes
 from gridshift.api.variable import Variable
@@ -65,6 +66,7 @@ def from_xarray(
             raise RequestRefused(f"Zarr takes the name {key} for a path\n  Rename it first.")
     for key, coordinate in data.coords.variables.items():
         check_are_plain(key, coordinate)
+    data, unreadable = _without_unreadable(data)
     origins = {key: Origin.of(data[key]) for key in _data_names(data)}
     numbers = [key for key in _without_auxiliary(data) if not data[key].ndim]
     try:
@@ -97,18 +99,30 @@ def from_xarray(
     noted = {
         key: replace(own, node=label_notes.noted(own.node, notes)) for key, own in noted.items()
     }
-    scalars = {}
     # One that the files name as a coordinate, as after `reset_coords`, is there already.
+    scalars = {}
     for key in (key for key in numbers if key not in lazy.coords):
         try:
             scalars[str(key)] = _with_coding(scalar(data[key]), data[key].attrs)
         except RequestRefused:
-            warnings.warn(f"leaving out {key}: its type is {data[key].dtype}", stacklevel=3)
+            unreadable[str(key)] = Unreadable(f"its type is {data[key].dtype}")
+    for key, own in unreadable.items():
+        warnings.warn(f"leaving out {key}: {own.reason}", stacklevel=3)
+    unreadable |= lazy._unreadable
     every, attributes = noted | scalars, lazy._attributes
     put_together = lazy._of_unjoined if scalars else lazy._of
     lazy = put_together({key: every[key] for key in data.variables if key in every})
-    lazy._attributes = attributes
+    lazy._attributes, lazy._unreadable = attributes, unreadable
     return lazy[name] if name else lazy
+
+
+def _without_unreadable(data: xr.Dataset) -> tuple[xr.Dataset, dict[str, Unreadable]]:
+    """`data` without its arrays of NumPy's text, which would keep it from being read from files."""
+    names = [name for name in _data_names(data) if data[name].dtype.kind in "SUT"]
+    if len(names) == len(data):
+        return data, {}
+    text = {str(name): Unreadable("it holds text", [*map(str, data[name].dims)]) for name in names}
+    return data.drop_vars(names), text
 
 
 def _with_coding(variable: Variable, attrs: Mapping[Any, Any]) -> Variable:
@@ -239,6 +253,7 @@ class _Handle:
         if type(backend).__name__ == "ZarrArrayWrapper":
             self.store = backend.get_array().store
             self.group, self.variable = posixpath.split(backend.get_array().path)
+            self.format = backend.get_array().metadata.zarr_format
         elif type(backend).__name__ in ("NetCDF4ArrayWrapper", "H5NetCDFArrayWrapper"):
             self.store, self.group, self.variable = backend.datastore, None, backend.variable_name
         elif type(backend).__name__ == "CfGribArrayWrapper":
@@ -278,7 +293,7 @@ def _open_again(handle: _Handle) -> _Place:
         raise NotFromFiles(f"it lies in a {type(store).__name__}")
     with warnings.catch_warnings():
         warnings.simplefilter("ignore")
-        as_stored = xr.open_zarr(store, group=group or None, chunks=None)
+        as_stored = xr.open_zarr(store, group=group or None, chunks=None, zarr_format=handle.format)
     return _Place(location, options, as_stored, is_zarr=True)
 
 

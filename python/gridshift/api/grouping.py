@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import functools
+import itertools
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any, ClassVar, NoReturn, Self, cast
@@ -26,7 +27,9 @@ from gridshift.api.time_axis import has_dates
 from gridshift.api.variable import Aggregate, Variable
 from gridshift.errors import RequestRefused
 
-_IN_ANY_ORDER = {"count", "sum", "mean", "var", "std", "min", "max", "median", "quantile"}
+_ONLY_OF_NUMBERS = {"sum", "mean", "var", "std", "median", "quantile"}
+"""The reductions that text does not have."""
+_IN_ANY_ORDER = {"count", "min", "max", *_ONLY_OF_NUMBERS}
 """The reductions that are known not to depend on the order of their elements."""
 
 
@@ -138,6 +141,9 @@ class Groupable(Relabelling, Reductions):
             variables = static_variables.reduce(self._variables, how, self._template)
             reduced = self._changed(lambda name, _: variables[name])
             reduced._shares_coordinates &= "quantile" not in how.names
+        if _ONLY_OF_NUMBERS.issuperset(how.names) and not (how.replacement or how.blocks):
+            text = (own.text_dims for own in self._unreadable.values() if how.is_total)
+            reduced._drop_text_along(itertools.chain(how.over, *text))
         if in_dataset and how.bare:
             reduced._attributes = {}
         if how.functions[1:]:

@@ -76,6 +76,10 @@ class Relabelling(Selections):
             name: labels(self) if callable(labels) else labels
             for name, labels in {**(coords or {}), **by_name}.items()
         }
+        for name, labels in given.items():
+            # A side of the bounds has itself as a coordinate, which must not replace them.
+            if isinstance(labels, xr.DataArray) and labels.name in self._describe().companions:
+                given[name] = labels.drop_vars([labels.name], errors="ignore")
         before, expected = (
             self._template(),
             self._expected(f"assign {str(list(given))[1:-1]}", lambda x: x.assign_coords(given)),
@@ -102,7 +106,7 @@ class Relabelling(Selections):
         }
         # Bare values may have been made from any coordinate along their dimensions.
         are_labelled = all(isinstance(labels, xr.DataArray) for labels in given.values())
-        bounds = cell_bounds.by_position(self, assigned)
+        bounds = cell_bounds.by_position(self, assigned, given)
         pinned = self._meeting(*given.values())._pinned(dims, bounds if are_labelled else None)
         return pinned._with_coordinates(assigned, bounds)._noting(recomputed)
 
@@ -112,7 +116,14 @@ class Relabelling(Selections):
 
     def _renamed(self, names: Mapping[str, str]) -> Self:
         """The same variables with other `names` of their dimensions and coordinates."""
-        return self._each(lambda variable: variable.renamed(names)) if names else self
+        if not names:
+            return self
+        renamed = self._each(lambda variable: variable.renamed(names))
+        renamed._unreadable = {
+            name: own._replace(text_dims=[names.get(dim, dim) for dim in own.text_dims])
+            for name, own in self._unreadable.items()
+        }
+        return renamed
 
     def _expected(self, action: str, call: Callable[[Any], Any]) -> Any:
         """What `call` makes of the xarray object that has this one's schema."""

@@ -94,6 +94,14 @@ class _Described(NamedTuple):
     """The bounds and the grid mappings, which are no coordinates of the template."""
 
 
+class Unreadable(NamedTuple):
+    """A variable that a result should have, and that cannot be read."""
+
+    reason: str
+    text_dims: Collection[str] = ()
+    """Its dimensions, if it holds text. As in xarray, a mean along one of them drops it."""
+
+
 class Request(Schema):
     """Some variables, with the plan that writes them and what their result looks like."""
 
@@ -104,8 +112,8 @@ class Request(Schema):
     """What `_variables` gives, once that is known."""
     _attributes: Mapping[str, Any] | None = None
     """The global attributes of the result, unless they are those of the source."""
-    _unreadable: Mapping[str, str] = MappingProxyType({})
-    """The variables that the result should have, and that cannot be read, each with the reason."""
+    _unreadable: Mapping[str, Unreadable] = MappingProxyType({})
+    """While there is any, the request is refused."""
     _is_whole = False
     """Whether this comes from a source's Dataset, with no selection of variables."""
 
@@ -142,8 +150,13 @@ class Request(Schema):
                 self._is_whole |= operand._is_whole
         return self
 
+    def _drop_text_along(self, dims: Iterable[Any]) -> None:
+        """Takes the variables of text that have any of `dims` out of this new object."""
+        dims, every = set(dims), self._unreadable.items()
+        self._unreadable = {name: own for name, own in every if dims.isdisjoint(own.text_dims)}
+
     def _check_is_readable(self) -> None:
-        for name, reason in self._unreadable.items():
+        for name, (reason, _) in self._unreadable.items():
             advice = f"Leave it out with drop_vars({name!r}), or select the other variables."
             raise RequestRefused(f"{escape(f'{name} cannot be read: {reason}')}\n  {advice}")
 

@@ -222,6 +222,9 @@ class DatasetShorthands(Shorthands):
 
     def drop_dims(self, drop_dims: Any, *, errors: str = "raise") -> Self:
         """The Dataset without the variables and the coordinates that have these dimensions."""
-        expected = self._expected("drop", lambda x: x.drop_dims(drop_dims, errors=errors))
+        of_text = {dim for own in self._unreadable.values() for dim in own.text_dims}
+        dims = [dim for dim in as_names(drop_dims) if dim in self.dims or dim not in of_text]
+        expected = self._expected("drop", lambda x: x.drop_dims(dims, errors=errors))
         kept: Self = self.drop_vars([name for name in self._written if name not in expected])
+        kept._drop_text_along(as_names(drop_dims))
         return kept

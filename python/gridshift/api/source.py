@@ -20,6 +20,7 @@ from gridshift.api.dataset import DataArray, Dataset
 from gridshift.api.from_xarray import from_xarray
 from gridshift.api.logical_plan import Node, Opened
 from gridshift.api.old_results import check_is_not_old
+from gridshift.api.request import Unreadable
 from gridshift.api.variable import Variable
 from gridshift.errors import RequestRefused
 from gridshift.escape import escape
@@ -161,6 +162,9 @@ def source(
     dataset = Dataset._of(
         {name: Variable(address, scan.scanning([name]), name, tuple(dims[name])) for name in dims}
     )
-    dataset._unreadable = {name: left_out[name] for name in described["faulty"]}
+    text_dims = described["text_dims"]
+    dataset._unreadable = {
+        name: Unreadable(reason, text_dims.get(name, ())) for name, reason in left_out.items()
+    }
     dataset._is_whole = True
     return dataset

@@ -224,7 +224,8 @@ impl DescribeCommand {
         output.answer(
             &json!({
                 "variables": variables, "dates": dates, "left_out": left_out,
-                "faulty": catalog.schema().faulty, "warnings": warnings,
+                "faulty": left_out.keys().collect::<Vec<_>>(),
+                "text_dims": catalog.schema().text_dims, "warnings": warnings,
             }),
             lines.join("\n"),
         );

@@ -23,6 +23,7 @@ use super::{
 use crate::{
     Catalog, CatalogQuery, CoordinateValues, Error, Result, SourceArray, SourceError, SourceSchema,
     cf::{attributes, labels, valid_range},
+    source::HOLDS_TEXT,
 };
 
 /// Freeing the files takes a sixth of the time to plan them from their index (journal 2022).
@@ -89,7 +90,13 @@ impl FileSetCatalog {
         for (name, holders) in &holders {
             let outcome = match problems[name].clone() {
                 Some(problem) if query.names(name) => Err(holders[0].unsupported(name, &problem)),
-                Some(problem) => Ok(_ = catalog.schema.left_out.insert((*name).into(), problem)),
+                Some(problem) => {
+                    match text_dims(name, holders) {
+                        Some(dims) => catalog.schema.add_text(name, dims.to_vec()),
+                        None => catalog.schema.add_faulty(name, &problem),
+                    }
+                    Ok(())
+                }
                 None => match lost_in_group(name, holders, &files) {
                     Some(fault) => Err(fault),
                     None => {
@@ -145,7 +152,7 @@ impl FileSetCatalog {
         let parts = holders.iter().map(|&file| match &file.variables[name] {
             Ok(variable) => Ok(Part { file, variable }),
             Err(Unreadable::Unsupported(problem)) => Err(file.unsupported(name, problem)),
-            Err(Unreadable::NotNumbers) => Err(file.unsupported(name, NOT_NUMBERS)),
+            Err(Unreadable::Text(_)) => Err(file.unsupported(name, HOLDS_TEXT)),
         });
         let (joined, mut warnings) =
             (&Joined::new(name, parts.collect::<Result<_>>()?)?, Vec::new());
@@ -310,14 +317,20 @@ fn part_name(variable: &str, number: usize) -> String {
     format!("part {number}/{variable}")
 }
 
-const NOT_NUMBERS: &str = "it does not hold numbers";
+/// The dimensions of `name`, if it is text in all its `holders`.
+fn text_dims<'a>(name: &str, holders: &[&'a DataFile]) -> Option<&'a [String]> {
+    let of_file = |file: &&'a DataFile| match &file.variables[name] {
+        Err(Unreadable::Text(dims)) => Some(&dims[..]),
+        _ => None,
+    };
+    holders.iter().map(of_file).reduce(|first, next| next.and(first))?
+}
 
-/// Why a request for all variables does not mean `name`, which lies in these `holders`
-/// among all `files`.
+/// Why `name`, which lies in these `holders` among all `files`, is no variable of numbers.
 fn unsuitable(name: &str, holders: &[&DataFile], files: &[DataFile]) -> Option<String> {
     let mut found = holders.iter().map(|&file| (file, &file.variables[name]));
-    if found.clone().all(|(_, found)| matches!(found, Err(Unreadable::NotNumbers))) {
-        return Some(NOT_NUMBERS.into());
+    if text_dims(name, holders).is_some() {
+        return Some(HOLDS_TEXT.into());
     }
     let is_timeless = found.all(|(file, found)| {
         found.as_ref().is_ok_and(|variable| file.time_axes(variable).is_empty())

@@ -53,8 +53,8 @@ pub(crate) struct Part<'a> {
 /// Why a data variable cannot be read.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Unreadable {
-    /// The variable does not hold numbers, so a request for all variables does not mean it.
-    NotNumbers,
+    /// The variable holds text along these dimensions.
+    Text(Vec<String>),
     Unsupported(String),
 }
 

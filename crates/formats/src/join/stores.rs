@@ -79,8 +79,9 @@ async fn contents(
         file.variables.insert(name.clone(), Ok(variable.into()));
     }
     for (name, reason) in &schema.left_out {
-        let fault = schema.faulty.contains(name).then(|| Unreadable::Unsupported(reason.clone()));
-        file.variables.insert(name.clone(), Err(fault.unwrap_or(Unreadable::NotNumbers)));
+        let text = schema.text_dims.get(name).cloned().map(Unreadable::Text);
+        let fault = text.unwrap_or_else(|| Unreadable::Unsupported(reason.clone()));
+        file.variables.insert(name.clone(), Err(fault));
     }
     let dims: BTreeSet<_> = schema.queried_dims(query).into_iter().map(|(dim, _)| dim).collect();
     let names: Vec<_> = schema.coordinates.keys().map(String::as_str).collect();

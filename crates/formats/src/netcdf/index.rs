@@ -100,7 +100,7 @@ impl Indexer for NetCdfIndexer {
     type File = Vec<NetCdfFile>;
 
     fn format(&self) -> String {
-        format!("NetCDF 12 {:?}", self.group)
+        format!("NetCDF 13 {:?}", self.group)
     }
 
     /// Starts again if the file changes meanwhile.
@@ -279,8 +279,14 @@ fn describe_variable(
     contents: Result<Contents, String>,
     attributes: &mut Attributes,
 ) -> Result<Box<StoredVariable>, Unreadable> {
-    if variable.dtype == NcType::Char || element_type(variable).is_none() {
-        return Err(Unreadable::NotNumbers);
+    if matches!(variable.dtype, NcType::Char | NcType::String) {
+        let mut dims = dims_of(variable);
+        // The last dimension of characters is the length of the text.
+        dims.truncate(dims.len().saturating_sub((variable.dtype == NcType::Char).into()));
+        return Err(Unreadable::Text(dims));
+    }
+    if element_type(variable).is_none() {
+        return Err(Unreadable::Unsupported("it does not hold numbers".into()));
     }
     let Contents::Stored(stored) = contents.map_err(Unreadable::Unsupported)? else {
         return Err(Unreadable::Unsupported("it has HDF5's compact layout".into()));

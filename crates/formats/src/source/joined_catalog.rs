@@ -73,7 +73,7 @@ impl JoinedCatalog {
         } else {
             // These describe a source as a whole. A result has those of the job's own.
             all.attributes.clone_from(&added.attributes);
-            all.faulty.clone_from(&added.faulty);
+            all.text_dims.clone_from(&added.text_dims);
             (all.left_out, all.places) = (added.left_out.clone(), added.places.clone());
         }
         self.sources.insert(source.map(String::from), catalog);

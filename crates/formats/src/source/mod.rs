@@ -39,6 +39,7 @@ pub(crate) use self::{
     chunk_source::{ChunkReader, ChunkSource, DecodeMemory, FetchedBytes, shared_versions},
     joined_catalog::JoinedCatalog,
     resolver::{ChunkResolver, wanted_bytes},
+    schema::HOLDS_TEXT,
 };
 use crate::{Pieces, Result};
 

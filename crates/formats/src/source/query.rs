@@ -22,6 +22,9 @@ use gridshift_storage::ReadAccess;
 pub struct CatalogQuery {
     /// The variables that are needed. `None` means all that can be processed.
     pub variables: Option<BTreeSet<String>>,
+    /// Only if the request stands for all variables: the dimensions along which it takes a mean, or
+    /// another statistic that text does not have. `None` among them stands for time.
+    pub dims_that_drop_text: Option<BTreeSet<Option<String>>>,
     /// The dimensions whose labels must be decoded, if they are dates.
     pub date_dims: BTreeSet<String>,
     /// Whether the labels of every dimension must be decoded if they are dates, because the request
@@ -207,6 +210,8 @@ impl From<&LogicalPlan> for CatalogQuery {
             pinning_plan: pins_coordinates(plan).then(|| Arc::new(plan.clone())),
             literals,
             variables: plan.variables().filter(|names| !names.is_empty()).map(owned),
+            dims_that_drop_text: (plan.variables().is_none())
+                .then(|| plan.operators().iter().flat_map(dims_that_drop_text).collect()),
             needs_all_dates,
             date_dims: date_dims.unwrap_or_default(),
             access: ReadAccess::Anywhere,
@@ -230,6 +235,19 @@ fn time_dims(operator: &Operator) -> Vec<Option<String>> {
             .map(|(dim, _)| Some(dim.clone()))
             .collect(),
         _ => Vec::new(),
+    }
+}
+
+/// See [`CatalogQuery::dims_that_drop_text`].
+fn dims_that_drop_text(operator: &Operator) -> Vec<Option<String>> {
+    const ONLY_OF_NUMBERS: [&str; 6] = ["sum", "mean", "var", "std", "median", "quantile"];
+    let Operator::Aggregate(Aggregate { functions, over, grouping, .. }) = operator else {
+        return Vec::new();
+    };
+    match over {
+        _ if !functions.iter().all(|call| ONLY_OF_NUMBERS.contains(&&*call.name)) => Vec::new(),
+        Some(dims) => dims.iter().cloned().map(Some).collect(),
+        None => vec![grouping.as_ref().and_then(|grouping| grouping.dim.clone())],
     }
 }
 

@@ -2,12 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gridshift_grid::{Dataset, InvalidRequest, Variable};
+use gridshift_failure::{Flag, message};
+use gridshift_grid::{Dataset, InvalidRequest, Labels, Variable};
 
 use crate::{
     CatalogQuery, Coordinate, Result,
     cf::{decode::has_duration_units, units},
 };
+
+/// Why a variable of text is left out.
+pub(crate) const HOLDS_TEXT: &str = "it holds text";
 
 /// The attributes of a dataset or of an array.
 pub type Attributes = serde_json::Map<String, serde_json::Value>;
@@ -26,10 +30,10 @@ pub struct SourceSchema {
     pub variable_attributes: BTreeMap<String, Attributes>,
     /// The coordinates of all variables.
     pub coordinates: BTreeMap<String, Coordinate>,
-    /// The arrays that cannot be processed, each with the reason.
+    /// The arrays that cannot be processed, each with the reason. A request for all variables is refused.
     pub left_out: BTreeMap<String, String>,
-    /// Those of `left_out` for which a request for all variables is refused. The others hold no numbers.
-    pub faulty: BTreeSet<String>,
+    /// The dimensions of those of `left_out` that hold text. As in xarray, a mean along one drops the text.
+    pub text_dims: BTreeMap<String, Vec<String>>,
     /// The place of each variable, in a format that keeps their order.
     pub places: BTreeMap<String, usize>,
 }
@@ -65,7 +69,29 @@ impl SourceSchema {
     /// Leaves out an array that no request needs, and that has this `fault`.
     pub(crate) fn add_faulty(&mut self, name: &str, fault: &impl ToString) {
         self.left_out.insert(name.into(), fault.to_string());
-        self.faulty.insert(name.into());
+    }
+
+    /// Leaves out a variable of text that has these `dims`.
+    pub(crate) fn add_text(&mut self, name: &str, dims: Vec<String>) {
+        self.left_out.insert(name.into(), HOLDS_TEXT.into());
+        self.text_dims.insert(name.into(), dims);
+    }
+
+    /// Refuses a `query` for all variables if its result would lack one that xarray's has.
+    pub(crate) fn check_none_is_left_out(&self, query: &CatalogQuery) -> Result<()> {
+        let Some(averaged) = &query.dims_that_drop_text else { return Ok(()) };
+        let drops_text = |dim: &String| {
+            let is_time = matches!(self.dataset.labels.get(dim), Some(Labels::Times(_)));
+            averaged.contains(&Some(dim.clone())) || is_time && averaged.contains(&None)
+        };
+        let is_lacking = |name: &String| {
+            !self.text_dims.get(name).is_some_and(|dims| dims.iter().any(drops_text))
+        };
+        let Some((name, reason)) = self.left_out.iter().find(|(name, _)| is_lacking(name)) else {
+            return Ok(());
+        };
+        let advice = message!["name the other variables with ", Flag::Var];
+        Err(InvalidRequest::variable(name, format!("cannot be read: {reason}"), advice).into())
     }
 
     /// Adds a data variable.

@@ -4,6 +4,7 @@
 //! rest of the engine sees one kind of time, and a boolean mask can be summed.
 
 use serde_json::{Value, json};
+use zarrs::{array::DataType, plugin::ExtensionName};
 
 use crate::Attributes;
 
@@ -101,6 +102,13 @@ fn byte_strings(given: &Value, _: &Value) -> Option<RetypedArray> {
 /// The length of the byte strings that the Zarr v3 type `name` stands for, if it does.
 pub(crate) fn byte_string_len(name: &str) -> Option<u64> {
     Some(name.strip_prefix('r')?.parse::<u64>().ok()? / 8)
+}
+
+/// Whether elements of `data_type`, [as it is stored](as_stored), are text.
+pub(crate) fn is_text(data_type: &DataType) -> bool {
+    data_type.name_v3().is_some_and(|name| {
+        matches!(&*name, "string" | "fixed_length_utf32") || byte_string_len(&name).is_some()
+    })
 }
 
 /// Turns raw bits back into byte strings, in the metadata of a Zarr v3 array.

@@ -32,6 +32,8 @@ use crate::{
     Attributes, Catalog, CatalogQuery, Coordinate, CoordinateValues, Error, Result, SourceArray,
     SourceError, SourceSchema,
     cf::{decode, labels, valid_range},
+    source::HOLDS_TEXT,
+    zarr::data_type::is_text,
 };
 
 /// How many coordinates the planner reads at once. Each is held in memory whole.
@@ -70,8 +72,8 @@ impl StoredCoordinate {
 enum GroupMember {
     Variable(Box<(Variable, Attributes, ZarrArray)>),
     Coordinate(Box<(Coordinate, StoredCoordinate)>),
-    /// The array's element type cannot be processed, for this reason.
-    Unsupported(String),
+    /// A variable of text, with its dimensions.
+    Text(Vec<String>),
 }
 
 impl ZarrCatalog {
@@ -160,15 +162,10 @@ impl ZarrCatalog {
                 self.schema.add_coordinate(&name, coordinate, query)?;
                 self.coordinates.insert(name, stored);
             }
-            GroupMember::Unsupported(problem) if query.names(&name) => {
-                return Err(SourceError::unsupported(self.objects.address(&name), problem));
+            GroupMember::Text(_) if query.names(&name) => {
+                return Err(SourceError::unsupported(self.objects.address(&name), HOLDS_TEXT));
             }
-            GroupMember::Unsupported(problem) => {
-                if query.includes(&name) {
-                    tracing::warn!("leaving out {name}: {problem}");
-                }
-                self.schema.left_out.insert(name, problem);
-            }
+            GroupMember::Text(dims) => self.schema.add_text(&name, dims),
         }
         Ok(())
     }
@@ -368,14 +365,9 @@ impl GroupMember {
         let array: LabelArray =
             match Array::new_with_metadata(Arc::new(()), &format!("/{folder}"), metadata) {
                 Ok(array) => array,
-                Err(ArrayCreateError::DataTypeCreateError(error)) => {
-                    if is_coordinate {
-                        tracing::warn!("the coordinate {folder} is not carried over: {error}");
-                    }
-                    return Ok(Self::Unsupported(error.to_string()));
-                }
                 Err(
-                    error @ (ArrayCreateError::CodecsCreateError(_)
+                    error @ (ArrayCreateError::DataTypeCreateError(_)
+                    | ArrayCreateError::CodecsCreateError(_)
                     | ArrayCreateError::UnsupportedZarrV2Array(_)),
                 ) => return Err(unsupported(error.to_string())),
                 Err(error) => return Err(SourceError::malformed(&object, error)),
@@ -391,7 +383,10 @@ impl GroupMember {
             return Ok(Self::Coordinate(Box::new((coordinate, stored))));
         }
         let Some(mut encoding) = encoding else {
-            return Ok(Self::Unsupported(format!("its type is {}", array.data_type())));
+            if !is_text(array.data_type()) {
+                return Err(unsupported(format!("its type is {}", array.data_type())));
+            }
+            return Ok(Self::Text(dims));
         };
         // Not for coordinates, in which the conventions allow no missing values.
         let way = valid_range::requested(query, name, &encoding, &attributes)?;
