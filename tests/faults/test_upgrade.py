@@ -139,6 +139,9 @@ UNTRUSTED = pytest.mark.parametrize(
 TRUSTED = pytest.mark.parametrize(
     "machine", [RELEASES / "0.7.0.tar.xz"], indirect=True, ids=["0.7.0"]
 )
+UPDATABLE = pytest.mark.parametrize(
+    "machine", sorted(RELEASES.iterdir())[1:], indirect=True, ids=lambda path: path.name
+)
 
 
 @dataclass
@@ -276,27 +279,28 @@ def test_any_other_saved_plan_is_refused(machine, name, tmp_path):
     assert "Save it again" in gridshift(*command, status=2)["error"]
 
 
-@TRUSTED
+@UPDATABLE
 @pytest.mark.parametrize("name", OPEN_JOBS)
-def test_the_same_command_computes_an_open_jobs_result_again(upgraded, name, tmp_path):
+def test_an_update_finishes_an_open_jobs_result(upgraded, name, tmp_path):
     dest = f"{BUCKET}/{name}"
     upgraded.cluster.wait(upgraded.jobs[name], status=1)
 
-    assert upgraded.cluster.run(SOURCE, dest, *OPEN_JOBS[name])["sub_shuffles_reused"] == 0
-    gridshift("run", SOURCE, tmp_path / "fresh", *OPEN_JOBS[name])
+    request = (*OPEN_JOBS[name], "--update")
+    assert upgraded.cluster.run(SOURCE, dest, *request)["sub_shuffles_reused"] == 0
+    gridshift("run", SOURCE, tmp_path / "fresh", *request)
     assert chunk_hashes(upgraded.s3.path(dest)) == chunk_hashes(tmp_path / "fresh")
 
 
-@TRUSTED
+@UPDATABLE
 @pytest.mark.parametrize("name", ALIKE)
-def test_a_result_is_computed_again_only_by_its_own_request(machine, name):
+def test_no_plain_run_replaces_a_result(machine, name):
     (own, other), before = ALIKE[name], tree_hashes(dest := machine / name)
-    with pytest.raises(gs.RequestRefused, match="another request"):
-        maxima_of(other).to_zarr(dest)
+    for selection in (own, other):
+        with pytest.raises(gs.DestinationInUse, match=r'earlier release.*mode="update"'):
+            maxima_of(selection).to_zarr(dest)
     assert tree_hashes(dest) == before
 
-    maxima_of(own).to_zarr(dest)
-    assert "Gridshift 0.7.0" not in gs.open(dest).attrs["history"]
+    assert maxima_of(own).to_zarr(dest, mode="update").t2m.equals(maxima_of(own).compute().t2m)
 
 
 @TRUSTED
@@ -310,12 +314,9 @@ def test_a_first_update_drops_no_label_that_the_source_has_lost(machine, coordin
     assert rechunk_rolled(machine, coordinate, 0, "--update")["state"] == "committed"
 
 
-@TRUSTED
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="no attribute shows that dimension"
-)
+@UPDATABLE
 def test_a_request_that_drops_a_dimension_is_no_rerun(machine):
-    with pytest.raises(gs.RequestRefused, match="another request"):
+    with pytest.raises(gs.RequestRefused, match="earlier release"):
         maxima_of(lambda ds: ds.isel(lat=0)).to_zarr(machine / "one-row")
 
 

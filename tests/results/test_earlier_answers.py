@@ -85,12 +85,15 @@ def record(home: Path, packed: tarfile.TarFile):
         packed.add(home / name, name)
 
 
-@pytest.fixture(params=sorted(HISTORIES.glob("*.tar.xz")), ids=lambda path: path.name)
+@pytest.fixture
 def home(request, tmp_path) -> Path:
-    shutil.unpack_archive(request.param, tmp_path, filter="data")
+    """What a release has left: by default 0.7.0, which recorded least."""
+    archive = HISTORIES / f"{getattr(request, 'param', '0.7.0')}.tar.xz"
+    shutil.unpack_archive(archive, tmp_path, filter="data")
     return tmp_path
 
 
+@pytest.mark.parametrize("home", ["0.7.0", "0.8.0"], indirect=True)
 @pytest.mark.parametrize("suffix", FORMATS)
 @pytest.mark.parametrize("history", ["finished", "updated", "appended", "rewritten", *KILLED_AT])
 def test_it_is_finished_appended_to_and_deleted(cluster, home, history, suffix):
@@ -112,9 +115,11 @@ def test_it_is_finished_appended_to_and_deleted(cluster, home, history, suffix):
     else:
         assert tree_hashes(dest) == before
     if history not in ("appended", "rewritten"):
-        update = ["--update"] * (history not in ("finished", "killed-run"))
+        if history in ("finished", "killed-run"):
+            refusal = cluster.run(source(2000, 2001), *request, status=2)["error"]
+            assert all(words in refusal for words in ("earlier release", "--update", "--overwrite"))
         for reused in (0, 2):
-            status = cluster.run(source(2000, 2001), *request, *update, "--no-reuse")
+            status = cluster.run(source(2000, 2001), *request, "--update", "--no-reuse")
             assert status["sub_shuffles_reused"] == reused
 
     maxima(2002, 2002).to_zarr(dest, append_dim="time", cluster=cluster.location)
@@ -158,11 +163,6 @@ def with_gaps(path, steps=slice(0), rows=slice(None)):
     data.t2m[steps, rows] = np.nan
     data.to_zarr(path, mode="w", consolidated=False, encoding={"t2m": {"chunks": (10, 1, 2)}})
     return path
-
-
-def test_a_plain_run_that_fills_does_not_replace_it(cluster, home):
-    request = (source(2000, 2001), home / "filled-synthetic", *FILLING)
-    assert "--update" in cluster.run(*request, status=2)["error"]
 
 
 @pytest.mark.parametrize(

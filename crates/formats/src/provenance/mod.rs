@@ -87,20 +87,6 @@ pub fn with_elements_of(planned: &str, surveyed: &str) -> Option<String> {
     serde_json::to_string(&Parts { elements, ..planned }).ok().filter(|_| differs)
 }
 
-/// Whether a job with the `new` provenance writes every attribute that the `old` one has, but for its `history`.
-/// Of a result that was stopped before it had a provenance, no attribute is lost.
-pub fn writes_all_attributes_of(new: &str, old: &str) -> bool {
-    #[derive(Deserialize)]
-    struct Written {
-        attributes: Vec<u32>,
-    }
-    let parse = |text| serde_json::from_str::<Written>(text).ok().map(|own| own.attributes);
-    let is_kept = |(new, old): (Vec<u32>, Vec<u32>)| {
-        old.iter().filter(|hash| new.binary_search(hash).is_err()).count() <= 1
-    };
-    old.is_empty() || parse(new).zip(parse(old)).is_some_and(is_kept)
-}
-
 /// Adds the attributes that users have set in `base` to `metadata`. Describes one that would be lost.
 fn keep_attributes(
     base: &UpdateBase,

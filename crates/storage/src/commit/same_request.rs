@@ -27,30 +27,16 @@ impl Destination {
         if hash == request_hash {
             return Ok(history.current);
         }
-        let release = if is_outdated { ", of an earlier release" } else { "" };
+        if is_outdated {
+            return Err(self.occupied(format!(
+                "holds what an earlier release computed, whose values are not reused ({description}), \
+                 which --overwrite would replace, and --update would compute again and finish"
+            )));
+        }
         Err(self.occupied(format!(
-            "holds the result of another request{release}, or of a source that has changed since \
+            "holds the result of another request, or of a source that has changed since \
              ({description}), which --overwrite would replace, and --update would bring up to date"
         )))
-    }
-
-    /// The [provenance](super::ResultMetadata::provenance) of what an earlier release has computed in DEST for the
-    /// request with this `description`. `None` if DEST holds anything else, or an unfinished update of another request.
-    pub async fn outdated_result_of(&self, description: &str) -> Result<Option<String>> {
-        let claim = self.claim_record().await?.and_then(|claim| self.usable(claim).ok());
-        let Some(claim) = claim else { return Ok(None) };
-        let history = self.history(claim.id).await?;
-        let current = self.request_of(&claim, history.current).await?;
-        if !current.is_outdated || current.description != description {
-            return Ok(None);
-        }
-        // An update that was stopped before it had its record has computed nothing.
-        if let Some(&newest) = history.unfinished().last()
-            && self.request_of(&claim, newest).await.is_ok_and(|own| own.description != description)
-        {
-            return Ok(None);
-        }
-        Ok(Some(self.contents_of_other(history.current).await?.provenance))
     }
 
     /// The request that has made `revision` of the result with this `claim`.

@@ -47,8 +47,6 @@ pub(super) struct SubmitRequest {
     pub submission: Submission,
     /// What the client will remove or replace.
     pub replaced: Vec<Location>,
-    /// Whether this update stands for a plain run, whose DEST holds the values of an earlier release.
-    pub is_rerun: bool,
 }
 
 impl SubmitRequest {
@@ -94,8 +92,6 @@ enum Prepared {
     Joined(JobId),
     /// The user has lost a grant, which the job may or may not need, or a job has ended in DEST.
     Outdated,
-    /// DEST holds what an earlier release has computed for the same request.
-    Rerun,
     /// A job that is yet to be recorded.
     New(Box<Job>),
 }
@@ -105,8 +101,6 @@ pub(super) enum Acceptance {
     Job(JobId),
     /// The submission must be checked anew.
     Again,
-    /// The plain run must be submitted as an update, since DEST holds its values from an earlier release.
-    Rerun,
 }
 
 /// Makes jobs of authorised submissions.
@@ -145,7 +139,6 @@ impl Acceptor {
         let joined = match self.prepare(authorized, earlier).await {
             Ok(Prepared::New(job)) => return self.record(*job).await.map(|()| Acceptance::Job(id)),
             Ok(Prepared::Joined(job)) => Ok(Acceptance::Job(job)),
-            Ok(Prepared::Rerun) => Ok(Acceptance::Rerun),
             Ok(Prepared::Outdated) => Ok(Acceptance::Again),
             Err(_) if self.outlast_ending(earlier).await => Ok(Acceptance::Again),
             Err(error) => Err(match unversioned {
@@ -199,7 +192,7 @@ impl Acceptor {
         });
         results::check_may_repeat(requester.clone(), &authorized.real_dest).await?;
         let asker = (caller, access, requester);
-        let submission = (&request.submission, request.is_rerun);
+        let submission = &request.submission;
         let planned =
             self.planner.plan(context, request.id, asker, submission, &request.replaced).await?;
         // A user can make planning, and the wait for it, take as long as they like.
@@ -275,15 +268,8 @@ impl Acceptor {
                     results::close_if_anothers(context, &policy, job, dest).await?;
                 }
             }
-            let claiming = async {
-                Ok((admit_user().await?, self.claim(&dest, (hash, mode), &metadata, id).await?))
-            };
-            let (inode, claim) = match claiming.await {
-                Err(error) if results::reruns(&error, &dest, &submission, &metadata).await => {
-                    return Ok(Prepared::Rerun);
-                }
-                claimed => claimed?,
-            };
+            let (inode, claim) =
+                (admit_user().await?, self.claim(&dest, (hash, mode), &metadata, id).await?);
             if account.is_some() && plan.physical.has_intermediates() {
                 dest.close_intermediates(claim).await?;
             }

@@ -110,16 +110,9 @@ impl ClientApi {
             scheduler.ready().await;
             match request {
                 ClientRequest::Submit(id, submission, account, replaced) => {
-                    let (submission, is_rerun) = (*submission, false);
-                    let request = SubmitRequest {
-                        id,
-                        caller,
-                        token,
-                        account,
-                        submission,
-                        replaced,
-                        is_rerun,
-                    };
+                    let submission = *submission;
+                    let request =
+                        SubmitRequest { id, caller, token, account, submission, replaced };
                     Ok(self.submissions.submit(request).await)
                 }
                 ClientRequest::Change(id, dest, change) => {

@@ -190,26 +190,6 @@ pub(super) async fn check_folder_owner(
     Err(Error::refused(FailureKind::DestConflict, refusal))
 }
 
-/// Whether `submission` has met this `refusal` only because an earlier release computed its result in `dest`.
-/// The description in `metadata` must tell, and the attributes, of which a description leaves some out.
-pub(super) async fn reruns(
-    refusal: &Error,
-    dest: &Destination,
-    submission: &Submission,
-    metadata: &ResultMetadata,
-) -> bool {
-    refusal.is_refusal()
-        && submission.mode == WriteMode::Resume
-        && !is_staging(dest.location())
-        && submission.request.unversioned_function().is_none()
-        // That release did not record which chunks were absent, so lost ones would be filled unasked.
-        && !gridshift_formats::CatalogQuery::from(&submission.request).fills_absent_chunks
-        && !metadata.description.contains("...}")
-        && dest.outdated_result_of(&metadata.description).await.ok().flatten().is_some_and(|old| {
-            gridshift_formats::writes_all_attributes_of(&metadata.provenance, &old)
-        })
-}
-
 /// Whether `dest` is the hidden folder in which a client has a result made.
 fn is_staging(dest: &Location) -> bool {
     dest.split_name().is_some_and(|(_, name)| name.starts_with('.') && name.contains(".gridshift-"))

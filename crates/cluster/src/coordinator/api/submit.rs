@@ -58,16 +58,13 @@ impl SubmissionPipeline {
     }
 
     /// Waits for the response to a submission.
-    pub async fn submit(self: &Arc<Self>, mut request: SubmitRequest) -> ClientResponse {
+    pub async fn submit(self: &Arc<Self>, request: SubmitRequest) -> ClientResponse {
         let (this, id, caller) = (self.clone(), request.id, request.caller.clone());
         let work = async move {
             loop {
                 match this.process(request.clone()).await? {
                     Acceptance::Job(job) => return Ok(job),
                     Acceptance::Again => {}
-                    Acceptance::Rerun => {
-                        (request.submission.mode, request.is_rerun) = (WriteMode::Update, true);
-                    }
                 }
             }
         };

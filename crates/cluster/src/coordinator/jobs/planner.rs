@@ -54,8 +54,6 @@ pub(crate) struct PlanRequest {
     pub mode: WriteMode,
     /// For an update, the hash of the request whose result DEST holds.
     pub current_hash: Option<u128>,
-    /// Whether the update stands for a plain run, and has that plan.
-    pub is_rerun: bool,
     pub quota: Quota,
     /// What the source may refer to.
     pub access: ReadAccess,
@@ -168,7 +166,7 @@ impl Planner {
         context: &CoordinatorContext,
         job: JobId,
         asker: (&Caller, ReadAccess, Option<Requester>),
-        submission: (&Submission, bool),
+        submission: &Submission,
         replaced: &[Location],
     ) -> Result<PlannedJob, Error> {
         self.call(context, job, asker, submission, (replaced, None)).await
@@ -180,7 +178,7 @@ impl Planner {
         context: &CoordinatorContext,
         job: JobId,
         (caller, access, requester): (&Caller, ReadAccess, Option<Requester>),
-        (submission, is_rerun): (&Submission, bool),
+        submission: &Submission,
         (replaced, finished): (&[Location], Option<Bytes>),
     ) -> Result<PlannedJob, Error> {
         let Submission { source, request, .. } = submission;
@@ -201,7 +199,6 @@ impl Planner {
             request,
             mode: submission.mode,
             current_hash,
-            is_rerun,
             quota,
             access,
             requester,
@@ -273,7 +270,7 @@ impl Planner {
                 asker.1 = policy.read_access(&asker.0, host.stores()).await?;
             }
             let asker = (&asker.0, asker.1, None);
-            self.call(context, id, asker, (submission, false), (&[], Some(finished))).await
+            self.call(context, id, asker, submission, (&[], Some(finished))).await
         };
         let outcome = planning.await;
         reference_tables::discard(context, id).await;
@@ -373,7 +370,7 @@ impl PlanRequest {
         }
         let catalog = open_catalog(stores, source, &query).await?;
         let plan = match self.mode {
-            WriteMode::Update if !self.is_rerun => {
+            WriteMode::Update => {
                 plan_update(&*catalog, source, request, self.current_hash, stores)?
             }
             _ => JobPlan::new(&*catalog, request, stores)?,

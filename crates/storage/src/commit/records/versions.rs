@@ -7,7 +7,7 @@ pub const RESULT_FORMAT: u32 = 7;
 /// The version of the values that the engine computes. Raise it in any release that alters the bytes of a
 /// result. It is part of every cache key, recipe and request hash, so no job reuses what another version
 /// computed. Results of earlier versions can still be read, edited and updated.
-pub const ANSWERS_VERSION: u32 = 8;
+pub const ANSWERS_VERSION: u32 = 9;
 
 /// A result of an earlier [format](RESULT_FORMAT) is a source only once its user has checked it against
 /// `docs/wrong-answers.md`.
