@@ -103,7 +103,7 @@ async fn a_faulty_array_fails_only_those_who_need_it() {
     group.array("land", "<U1", &["lat"], json!({}));
     group.write("torn/.zarray", r#"{"zarr_format": 2, "sha"#);
     group.open("", &of("t2m")).await.unwrap();
-    assert!(group.error(&of("land")).await.contains("land: its type is "));
+    assert!(group.error(&of("land")).await.contains("land: it holds text"));
     assert!(group.error(&of("torn")).await.contains("torn/.zarray is malformed"));
     assert!(group.error(&CatalogQuery::default()).await.contains("torn/.zarray is malformed"));
     assert!(group.error(&of("lat")).await.contains("variable `lat` is a coordinate; name a data"));
