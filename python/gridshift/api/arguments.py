@@ -41,6 +41,21 @@ class MeetingLabels(Computation):
                         read.add(name)
         return self._pinned((), read) if read else self
 
+    def _pinned(self, dims: Iterable[Any], coordinates: Collection[Any] | None = None) -> Self:
+        """Pins a stacked dimension by the values of its levels.
+
+        Its own digest may name its source, which gets another name in a request of several.
+        """
+        dims = set(dims)
+        levels = {dim: {*self._levels_of(dim)} for dim in dims}
+        stacked = {dim for dim in dims if levels[dim] and levels[dim] <= self.coords.keys()}
+        if not stacked:
+            return super()._pinned(dims, coordinates)
+        if coordinates is None:
+            coordinates = [name for name, own in self.coords.items() if set() < {*own.dims} <= dims]
+        of_stacked = [level for dim in stacked for level in levels[dim]]
+        return super()._pinned(dims - stacked, {*coordinates, *of_stacked})
+
     def _with_date_types_of(self, indexers: Mapping[str, Any]) -> tuple[Self, dict[str, Any]]:
         """This object and `indexers`, with dates of one calendar in one type."""
         converted = dict(indexers)

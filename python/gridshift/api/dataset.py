@@ -96,7 +96,10 @@ class Lazy(
         if isinstance(weights, xr.DataArray) and weights.isnull().any():
             raise RequestRefused("the weights have missing values\n  Use weights.fillna(0).")
         self, weights = for_arithmetic([self._meeting(weights), weights], join="inner")
+        scalars: set[Any] = set()
         if isinstance(self, Dataset):  # As in xarray, its own coordinates hold.
+            scalars = (self.coords.keys() & weights.dims) - {*self.dims}
+            self = self._pinned((), scalars)
             weights = weights.drop_vars([*(weights.coords.keys() & self.coords) - {*weights.dims}])
 
         def reduce(statistic: statistics.Statistic, dim: Dims, skipna: Any, keep: bool) -> Any:
@@ -116,7 +119,9 @@ class Lazy(
                 result = statistics.weighted(statistic, x, factors, how)
                 return result.with_quantity(x if keep else None)
 
-            return self._changed(of)
+            reduced = self._changed(of)
+            lost = {name: self.coords[name].variable for name in scalars - {*reduced.dims}}
+            return reduced._with_coordinates(lost) if lost else reduced
 
         return statistics.Weighted(reduce)
 
@@ -234,7 +239,7 @@ class Lazy(
             return dataset
         ordered = [operands[place] for place in order or range(len(operands))]
         arrays = [operand for operand in ordered if isinstance(operand, DataArray)]
-        first = next(array for array in arrays if array._source or array.name)
+        first = next((array for array in arrays if array._source or array.name), arrays[0])
         result = DataArray._of({next(iter(first._variables)): of_variable("")})
         names = {array.name for array in (arrays if named == "common" else arrays[:1])}
         result._is_named = len(names) == 1 and None not in names

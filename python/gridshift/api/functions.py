@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections.abc import Mapping
 from typing import Any
 
+import numpy as np
 import xarray as xr
 
 from gridshift.api.alignment import for_arithmetic
@@ -52,7 +53,11 @@ def corr(da_a: DataArray, da_b: DataArray, dim: Dims = None, weights: Any = None
 
 
 def _weighted_cov(a: DataArray, b: DataArray, weights: Any, dim: Dims) -> Any:
-    a, b = (array - array.weighted(weights).mean(dim) for array in (a, b))
+    """As without weights, an infinity gives NaN."""
+    means = (array.weighted(weights).mean(dim) for array in (a, b))
+    a, b = (
+        array - mean.where(np.isfinite(mean)) for array, mean in zip((a, b), means, strict=True)
+    )
     return (a * b).weighted(weights).mean(dim)
 
 

@@ -242,6 +242,12 @@ class Resample(Reductions):
         array = self._array._pinned([along])
         function = {"grouped_cumsum": group_runs(self._grouping, array._coordinate(along))}
         sums = array._each(lambda variable: variable.along(along, function))
+        if array._in_xarray is xr.DataArray and (keys := {*self._grouping.keys} & {*array.dims}):
+            # xarray puts a dimension that is named like the key where the grouped one is.
+            order = sorted(
+                array.dims, key=lambda dim: array.dims.index(along if dim in keys else dim)
+            )
+            sums = sums._each(lambda variable: variable.transposed(order))
         unswapped = {coordinate: dim for dim, coordinate in self._swapped.items()}
         return sums.swap_dims(unswapped) if unswapped else sums
 

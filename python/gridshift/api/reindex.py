@@ -107,7 +107,12 @@ class Reindexing(Relabelling):
                     "  Use reindex with the dates that you want, or drop_vars first."
                 )
         constants = self._in_own_types(constant_values)
-        return self._rearranged("pad", lambda x: x.pad(widths, mode), widths, constants)
+        padded = self._rearranged("pad", lambda x: x.pad(widths, mode), widths, constants)
+        for dim in widths if mode == "constant" and constant_values is None else ():
+            if not np.any(widths[dim]):  # As in xarray, the type has room for NaN all the same.
+                everywhere = xr.DataArray(np.ones(self.sizes[dim], bool), dims=dim)
+                padded = padded._filled(everywhere, None, self._templates_by_name())
+        return padded
 
     def convert_calendar(
         self,

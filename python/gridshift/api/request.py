@@ -13,7 +13,7 @@ from gridshift import engine
 from gridshift.api import chains, logical_plan, undecoded
 from gridshift.api.encoding import Encoding, in_plan
 from gridshift.api.intervals import with_intervals
-from gridshift.api.label_notes import with_noted_labels
+from gridshift.api.label_notes import TEXT_WITH_GAPS, note_of, with_noted_labels
 from gridshift.api.logical_plan import Node
 from gridshift.api.opened import required_units
 from gridshift.api.schema import (
@@ -289,6 +289,9 @@ class Request(Schema):
                         f"the labels of {name} are still packed\n"
                         "  Open the data with mask_and_scale=True."
                     )
+            for dim in variable.dims:
+                if note_of(variable.node, dim) == TEXT_WITH_GAPS:
+                    self._check_has_all_labels(path, dim)
             if not (coding := undecoded.coding_to_store(path, variable.node)):
                 continue
             array, *others = self._describe().parts[path].data_vars.values()
@@ -302,6 +305,13 @@ class Request(Schema):
                 )
         by_place = {"/".join(self._place(path)).strip("/"): own for path, own in encodings.items()}
         return stored._split_undecoded(options, requires_units, is_netcdf, by_place)
+
+    def _check_has_all_labels(self, path: str, dim: str) -> None:
+        if self._describe().parts[path][dim].isnull().any():
+            raise RequestRefused(
+                f"some labels of {dim} are NaN, which would be stored as empty text\n"
+                "  Give them names with assign_coords, or drop the labels with drop_vars."
+            )
 
     def _split_undecoded(
         self,

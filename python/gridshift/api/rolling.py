@@ -138,6 +138,10 @@ class Rolling(Generic[LazyT]):
         """The windows along a new dimension, which only `groupby` and a reduction can follow."""
         if not isinstance(window_dim, str) or window_dim in self._array.dims:
             raise RequestRefused("construct takes the name of a new dimension")
+        if self._array._in_xarray is xr.Dataset and window_dim in self._array._written:
+            raise RequestRefused(
+                f"{window_dim} names both a variable and the windows\n  Rename one of them."
+            )
         (dim, window), *others = self._windows.items()
         if others:
             raise RequestRefused("construct takes a window along one dimension")

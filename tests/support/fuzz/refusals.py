@@ -40,6 +40,8 @@ LISTED = {
     r"cannot group by the values of": "whose key holds NaN",
     r"`(subtract|negative)` is not defined for booleans": "subtracting or negating booleans",
     r"converts only the calendar of a dimension": "of dates that are no dimension",
+    r"names both a variable and the windows": "`construct` with the name of a variable",
+    r"are NaN, which would be stored as empty text": "labels of text that were padded with NaN",
     r"it has the indices .* they have the indices": "different parts of one source",
 }
 

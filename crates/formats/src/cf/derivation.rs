@@ -82,7 +82,9 @@ impl<'a> DerivedAttributes<'a> {
                         let advice = "write it, and reduce it in xarray";
                         return Err(InvalidRequest::variable(name, "holds computed dates", advice));
                     }
-                    let inherits_empty_cells = reduction.picks_a_value() && all.derived[*input].1;
+                    // xarray holds integers with gaps as floats, and so their sums too.
+                    let keeps_type = reduction.picks_a_value() || reduction.name() == "sum";
+                    let inherits_empty_cells = keeps_type && all.derived[*input].1;
                     (all.of_reduction(index, None), *may_leave_cells_empty || inherits_empty_cells)
                 }
             };
