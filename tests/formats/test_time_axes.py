@@ -57,7 +57,7 @@ def test_files_are_ordered_and_grouped_by_their_dates(tmp_path, cluster, layout)
     daily = t2m.resample({dates: "D"}).max(dim).compute(cluster=cluster.location)
     xr.testing.assert_equal(daily.astype("f4"), DAILY.rename(time=dates))
 
-    cluster.run(folder, tmp_path / "out", "--by=day", "--reduce=max")
+    cluster.run(folder, tmp_path / "out", "--var=t2m", "--by=day", "--reduce=max")
     xr.testing.assert_equal(open_zarr(tmp_path / "out")["t2m"].rename({dim: "time"}), DAILY)
 
 

@@ -261,6 +261,7 @@ class Computation(Request):
         RequestRefused, JobFailed, JobCancelled
         """
         _check_may_lose(mode, allow_loss)
+        self._check_is_readable()
         if edit := Edit.of(mode, append_dim, region, same_units):
             return edit_store(self, store, edit, options, cluster, progress=progress, trace=trace)
         job = self._start(store, cluster, options, trace, **_switches(mode or "w-", allow_loss))
