@@ -1,6 +1,6 @@
 # 3861: A store lost its mask in `zarr migrate v3`
 
-Subsystem: Bugs of sources
+Subsystem: Zarr, codecs and CF conventions
 
 **Problem.** The tool writes a `zarr.json` beside each `.zarray`. It leaves the dimensions in `_ARRAY_DIMENSIONS`, and the mask in `fill_value`, which masks only in format 2. The reader preferred `zarr.json`, so a mean of 285.47 became -143.05. xarray refuses such a store, unless it is given `zarr_format=2`.
 

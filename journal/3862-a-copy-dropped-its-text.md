@@ -1,6 +1,6 @@
 # 3862: A copy dropped its variables of text
 
-Subsystem: Bugs of sources
+Subsystem: Zarr, codecs and CF conventions
 
 **Problem.** A catalog had two kinds of arrays that it could not process. A *faulty* one refused a request for all variables. One that *held no numbers* was left out, with a warning in Python and none on the command line. So a copy of stations lacked their names, and reported success.
 

@@ -2,7 +2,7 @@
 
 Subsystem: Sources that change, resuming and upgrades
 
-**Problem.** 0.8.0 gave wrong answers, so `ANSWERS_VERSION` is 9. Since [2200](2200-two-versions-of-a-result.md), a plain run that met a result of an earlier version guessed from its description and its attributes whether the request was the same, and then replaced it. The guess was mended once ([3601](3601-another-request-replaced-a-result-of-0-7-0.md)), and still took `isel(lat=0)` for `isel(lat=slice(0, 1))`.
+**Problem.** 0.8.0 gave wrong answers, so `ANSWERS_VERSION` is 9. Since [2200](bugs/2200-two-versions-of-a-result.md), a plain run that met a result of an earlier version guessed from its description and its attributes whether the request was the same, and then replaced it. The guess was mended once ([3601](bugs/3601-another-request-replaced-a-result-of-0-7-0.md)), and still took `isel(lat=0)` for `isel(lat=slice(0, 1))`.
 
 | Option | |
 |---|---|

@@ -1,8 +1,8 @@
 # 3864: The rare differences of the random programs
 
-Subsystem: Bugs of labels and types
+Subsystem: Selections, labels and coordinates
 
-**Problem.** [3485](3485-further-finds-of-the-random-programs.md) left differences from xarray open. Twelve seeds were replayed on 0.8.0, and each showed its difference.
+**Problem.** [3485](bugs/3485-further-finds-of-the-random-programs.md) left differences from xarray open. Twelve seeds were replayed on 0.8.0, and each showed its difference.
 
 | Seeds | Cause | Now |
 |---|---|---|
@@ -17,4 +17,4 @@ Subsystem: Bugs of labels and types
 
 **Not chosen for the digest:** leaving the source's name out. The same text decides whether two stacked arrays have equal labels, so cells of two sources would have matched unseen.
 
-**Times that are moved to the start of their cells** lose their bounds, since a lag of one period has the same numbers ([3488](3488-bounds-that-outlived-their-cells.md)). Labels that are given as one side of the bounds say which is meant, and now keep them. Testing that showed another fault: such a side carries itself as a coordinate, which replaced the bounds with one dimension of them.
+**Times that are moved to the start of their cells** lose their bounds, since a lag of one period has the same numbers ([3488](bugs/3488-bounds-that-outlived-their-cells.md)). Labels that are given as one side of the bounds say which is meant, and now keep them. Testing that showed another fault: such a side carries itself as a coordinate, which replaced the bounds with one dimension of them.

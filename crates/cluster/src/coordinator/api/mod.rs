@@ -147,7 +147,7 @@ impl ClientApi {
                 ClientRequest::ShutDown => self.shut_down(&caller),
             }
         };
-        Some(match scope.within(timeout(max_wait, handling)).await? {
+        Some(match scope.within(timeout(max_wait, Box::pin(handling))).await? {
             Ok(response) => response.unwrap_or_else(ClientResponse::from),
             Err(_) if scheduler.is_ready() => ClientResponse::Pending,
             Err(_) => ClientResponse::Unavailable(
