@@ -81,6 +81,7 @@ Then run `python journal/index.py`.
 - [1601](1601-gaps-are-a-take-and-a-mask.md) Alignment and reindexing are a take and a mask
 - [1602](1602-selections-that-revisit-chunks.md) A selection that revisits chunks is read in groups
 - [1603](1603-splitting-an-axis.md) Selecting by arrays of several dimensions, and stacking
+- [3864](3864-the-last-rare-differences.md) The rare differences of the random programs
 
 ## Reductions, expressions and climate indices
 
@@ -122,6 +123,7 @@ Then run `python journal/index.py`.
 - [2000](2000-the-memory-of-a-question.md) Questions answered from memory: the buffer pool, weights, and the limit for buckets
 - [2021](2021-regridding-starts-without-xarray.md) `--regrid` starts without xarray
 - [2130](2130-a-large-answer-over-several-sockets.md) A large answer is striped over several sockets
+- [3860](3860-false-keywords-were-ignored.md) Keywords that were false were ignored
 
 **Measurements and checks**
 
@@ -163,6 +165,8 @@ Then run `python journal/index.py`.
 - [1542](1542-zarr-format-2.md) Zarr format 2 is a translation of the documents of format 3
 - [1543](1543-the-default-codec.md) Shuffled LZ4 is the default for elements of 2 or 4 bytes
 - [1645](1645-packed-ranges-daymet-and-units.md) Packed ranges, Daymet, and units
+- [3861](3861-a-migrated-zarr-store-lost-its-mask.md) A store lost its mask in `zarr migrate v3`
+- [3862](3862-a-copy-dropped-its-text.md) A copy dropped its variables of text
 
 **Measurements and checks**
 
@@ -326,6 +330,7 @@ Then run `python journal/index.py`.
 - [1162](1162-nfs-caches-attributes.md) NFS caches `stat`, so a corrected source could look unchanged
 - [1190](1190-results-of-old-releases-as-sources-and-reruns.md) Results and saved plans of releases with known wrong answers are refused as sources, reruns and requests
 - [1191](1191-what-an-upgrade-keeps.md) An upgrade keeps finished results, tokens, grants and declarations, and fails open jobs
+- [3863](3863-a-plain-run-never-replaces-an-earlier-result.md) A plain run never replaces the result of an earlier release
 
 **Measurements and checks**
 
@@ -343,6 +348,8 @@ Then run `python journal/index.py`.
 - [1742](1742-the-last-steps-of-a-job.md) The last look, its verdict, and Icechunk's own commits in a folder
 - [1922](1922-a-result-that-xarray-has-changed.md) A result that xarray has appended to becomes an ordinary Zarr store
 - [3880](3880-units-are-stated.md) An edit needs stated units on both sides
+- [3900](3900-verify-compares-values-in-a-repository.md) `verify` compares the values of a repository, and an edit records what it builds on
+- [3901](3901-no-head-is-removed-unseen.md) No head of a repository is removed unseen
 
 **Measurements and checks**
 
@@ -354,6 +361,8 @@ Then run `python journal/index.py`.
 - [1582](1582-an-edit-is-a-patch-and-a-revision.md) `append_dim`, `region` and `mode="a"` are a patch, applied as a revision
 - [1583](1583-editing-a-store-of-another-program.md) Editing a store that xarray has written
 - [1740](1740-an-update-drops-only-what-can-be-computed-again.md) An update drops only what its source could give again
+- [3800](3800-an-update-compares-what-it-replaces.md) An update compares what it replaces
+- [3801](3801-a-growing-period-hides-no-loss.md) A growing period hides no loss
 
 ## Deleting and overwriting
 
@@ -433,6 +442,7 @@ Then run `python journal/index.py`.
 - [170](170-own-results.md) Private results: who may read, share and delete them
 - [786](786-a-crash-in-a-c-decoder.md) Why a crash in a C decoder still ends a node
 - [1646](1646-aws-profiles-locks-and-stat.md) AWS profiles, locks and `stat`
+- [3902](3902-three-refusals-for-privacy.md) Three leaks became refusals
 
 ## Running and watching a cluster
 

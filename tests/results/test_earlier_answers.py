@@ -166,7 +166,7 @@ def with_gaps(path, steps=slice(0), rows=slice(None)):
 
 
 @pytest.mark.parametrize(
-    ("name", "rows", "status"), [("filled-whole", 0, 2), ("filled-outage", slice(None), 0)]
+    ("name", "rows", "status"), [("filled-whole", 0, 1), ("filled-outage", slice(None), 0)]
 )
 def test_its_first_update_tells_a_lost_chunk_from_a_gap(cluster, home, name, rows, status):
     now = with_gaps(home / "in", slice(10, 20), rows)

@@ -5,7 +5,7 @@ import pytest
 import zarr
 
 import gridshift
-from support.data.archives import weather
+from support.data.archives import weather, write
 from support.data.repositories import commit
 
 DATA = weather(40, (4, 5), "2010-01-01").fillna(280)
@@ -82,3 +82,55 @@ def test_a_tile_that_has_come_hides_no_lost_one(update, tmp_path):
         update(yearly(1, rows=1))
     assert gridshift.open(tmp_path / "out", partial=True).t2m.equals(before.t2m)
     assert update(yearly(0, rows=1, bias=1)).t2m.equals(before.t2m + 1)
+
+
+def test_a_gap_that_has_moved_into_smaller_chunks_is_noticed(update, tmp_path):
+    def yearly(gap, rows):
+        data = DATA.copy(deep=True)
+        data.t2m[gap, 0] = np.nan
+        return filled(data, tmp_path / "in", rows).resample(time="YS").mean()
+
+    update(yearly(slice(10), rows=4))
+    update(yearly(slice(10), rows=2))
+    with pytest.raises(gridshift.GridshiftError, match="lacks chunks that it may have had"):
+        update(yearly(slice(10, 20), rows=1))
+
+
+def test_a_tile_that_has_come_hides_no_lost_one_in_a_growing_year(update, tmp_path):
+    def yearly(days, absent_row, rows):
+        data = DATA.isel(time=slice(days)).where(DATA.lat != DATA.lat[absent_row])
+        return filled(data, tmp_path / "in", rows).resample(time="YS").max()
+
+    update(yearly(20, 0, rows=4))
+    with pytest.raises(gridshift.GridshiftError, match="missing in 5 cells"):
+        update(yearly(40, 1, rows=1))
+    assert update(yearly(40, 0, rows=1)).t2m_count.max() == 40
+
+
+@pytest.mark.parametrize("days", [30, 40], ids=["same", "grown"])
+@pytest.mark.parametrize(
+    ("data", "request_"),
+    [(DATA.astype("i2"), lambda t2m: t2m), (DATA, lambda t2m: t2m > 280)],
+    ids=["zeros", "comparison"],
+)
+def test_the_manifest_knows_a_late_chunk_that_no_count_would_miss(
+    update, tmp_path, data, request_, days
+):
+    def total(absent_chunks="fill"):
+        t2m = gridshift.source(source, absent_chunks=absent_chunks).t2m
+        return request_(t2m).resample(time="YS").sum()
+
+    source = write(data.isel(time=slice(30)), tmp_path / "in", {"time": 10})
+    late = (chunk := source / "t2m/c/1/0/0").rename(tmp_path / "late")
+    with pytest.raises(gridshift.GridshiftError, match="t2m/c/1/0/0"):
+        update(total("error"))
+    late.rename(chunk)
+    # A resumed run keeps its first record, which says nothing of absent chunks.
+    total().to_zarr(tmp_path / "out")
+    data.isel(time=slice(30, days)).to_zarr(source, append_dim="time", consolidated=False)
+    chunk.rename(late)
+    with pytest.raises(gridshift.GridshiftError, match="has lost chunks with 200 values"):
+        update(total())
+    late.rename(chunk)
+    (source / "t2m/c/3/0/0").unlink(missing_ok=True)
+    update(total())

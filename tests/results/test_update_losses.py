@@ -416,7 +416,7 @@ def test_a_chunk_that_is_lost_after_the_planning_is_not_filled(new_cluster, s3, 
         job = nodes.submit(*request)
         (source / "t2m/c/0/0/0").unlink()
         gate.deliver()
-        assert "lost chunks" in nodes.wait(job, status=1)["error"]
+        assert "would lose data" in nodes.wait(job, status=1)["error"]
     assert xr.open_zarr(s3.path(dest)).t2m.equals(DATA.t2m.resample(time="YS").max())
 
 
@@ -438,7 +438,7 @@ def test_an_append_after_the_planning_hides_no_lost_chunk(new_cluster, s3, tmp_p
         DATA.isel(time=[1095]).drop_vars(["lat", "lon"]).to_zarr(source, append_dim="time")
         gate.deliver()
         ending = nodes.wait(job, status=int(is_pruned))
-    assert ("lost chunks" in str(ending["error"])) == is_pruned
+    assert ("would lose data" in str(ending["error"])) == is_pruned
     assert xr.open_zarr(s3.path(dest)).t2m.equals(before.t2m)
 
 
@@ -458,7 +458,7 @@ def test_a_chunk_that_comes_after_the_planning_is_missed_later(
     nodes = new_cluster(1, env=s3.env)
     nodes.run(*request)
     chunk.unlink()
-    assert "lost chunks" in nodes.run(*request, "--update", status=2)["error"]
+    assert "`t2m_count` would fall" in nodes.run(*request, "--update", status=1)["error"]
 
 
 @pytest.mark.parametrize("name", ["out", "out.icechunk"])
@@ -471,7 +471,10 @@ def test_a_run_that_has_failed_for_an_absent_chunk_may_be_filled(cluster, tmp_pa
     cluster.run(*request, *first, "--absent-chunks=fill")
     cluster.run(*request, "--update", "--absent-chunks=fill")
     (source / "t2m/c/0/0/0").unlink()
-    assert "lost chunks" in refusal(cluster, *request, "--absent-chunks=fill")
+    yearly = gridshift.source(source, absent_chunks="fill").t2m.resample(time="YS").max()
+    with pytest.raises(gridshift.GridshiftError, match="would lose data"):
+        update(cluster, tmp_path / name, yearly)
+    assert gridshift.open(tmp_path / name).t2m[0].notnull().all()
 
 
 def test_filling_a_failed_run_loses_nothing_that_it_has_committed(cluster, tmp_path):

@@ -48,8 +48,9 @@ def archive(tmp_path):
     return GrowingArchive(DATA, tmp_path / "in", 1900, 10)
 
 
-def update(cluster, request, source, dest, mode="update"):
-    request(gridshift.source(source)["t2m"]).to_zarr(dest, mode=mode, cluster=cluster.location)
+def update(cluster, request, source, dest, mode="update", **options):
+    lazy = request(gridshift.source(source)["t2m"])
+    lazy.to_zarr(dest, mode=mode, cluster=cluster.location, **options)
 
 
 @pytest.mark.parametrize("seed", range(len(REQUESTS)))
@@ -66,7 +67,8 @@ def test_random_appends_and_corrections(cluster, tmp_path, seed):
             archive.correct(start := draw.randrange(archive.steps), start + draw.choice([1, 30]))
         if turn == 3:
             request = draw.choice(list(REQUESTS.values()))
-        update(cluster, request, archive.path, dest)
+        # Another request may have fewer values at the same labels.
+        update(cluster, request, archive.path, dest, allow_loss=turn == 3)
         update(cluster, request, archive.path, fresh := tmp_path / f"fresh{turn}", "w-")
         xr.testing.assert_identical(gridshift.open(dest), gridshift.open(fresh))
         assert support.gridshift("verify", dest)["complete"]

@@ -70,7 +70,7 @@ pub use open_input::open_input;
 pub use pieces::Pieces;
 pub use pins::label_digests;
 pub use preview::preview;
-pub use provenance::{ChunkLookups, PlannedResult, with_elements_of};
+pub use provenance::{ChunkLookups, EarlierInputs, PlannedResult, UpdateComparison};
 pub use registry::{ACCESS_PROBE_KEY, ResultEncoder, SourceArray, metadata_format};
 pub use repository::{Repository, RunSnapshot};
 pub use sink::{ResultSink, TileEncoder, request_hash, result_metadata};

@@ -8,9 +8,9 @@
 
 use std::{ops::Range, slice, sync::Arc};
 
-use gridshift_grid::{AxisChunks, Encoding, Input, Region, index::length};
+use gridshift_grid::{AxisChunks, Dtype, Encoding, Input, Region, index::length};
 use gridshift_reduce::{
-    Exchange, ExchangeOptions, Expr, MinCount, OutputArray, Program, Reduction,
+    Exchange, ExchangeOptions, Expr, MinCount, OutputArray, Program, Reduction, unpack,
 };
 use serde::{Deserialize, Serialize};
 
@@ -223,6 +223,20 @@ impl Pipeline {
     /// Whether the pipeline reads an absent chunk of some input as the fill value.
     pub fn fills_absent_chunks(&self) -> bool {
         self.leaves().iter().any(|input| input.absent_chunks == AbsentChunks::Fill)
+    }
+
+    /// Whether the elements of an absent chunk may count as valid: its fill value is a number, or the reader
+    /// can make a value of a missing one.
+    pub fn may_hide_absent_chunks(&self) -> bool {
+        let is_number = |PipelineInput { encoding, absent_chunks, .. }: &&PipelineInput| {
+            let (mut value, width) = ([0; size_of::<f64>()], encoding.dtype.bytes());
+            unpack(encoding, &encoding.fill.to_le_bytes()[..width], Dtype::F64, &mut value);
+            *absent_chunks == AbsentChunks::Fill && !f64::from_ne_bytes(value).is_nan()
+        };
+        let makes_values = self.fold().is_some()
+            || self.weighting().is_some()
+            || self.map().iter().any(Expr::may_hide_missing);
+        self.leaves().iter().any(is_number) || self.fills_absent_chunks() && makes_values
     }
 
     /// All of its reader that decides which stored bytes lie behind an input chunk. That leaves out

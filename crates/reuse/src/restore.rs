@@ -89,6 +89,7 @@ impl CacheRestore<'_> {
                 .with_partly_filled(partly_filled),
             hashed_with,
             may_have_filled: attempt.task.pipeline.fills_absent_chunks(),
+            absent_elements: None,
             recipe: attempt.task.manifest_recipe(),
             kept_from: None,
             files,

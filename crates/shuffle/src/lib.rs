@@ -73,7 +73,9 @@ pub use config::{
     ShardSpace, Sizing,
 };
 pub use context::{NodeResources, WorkerContext};
-pub use leader::{Inputs, LeaderStatus, Outcome, Progress, Recheck, SourceCheck};
+pub use leader::{
+    Inputs, LeaderStatus, Outcome, Progress, Question, Recheck, Recount, SourceCheck,
+};
 pub use owner::{StagingWrites, TileCall, child_bytes, child_spec};
 pub use result_cache::{CopyContext, RestoreRequest, ResultCache};
 pub use shard_buffers::ShardBuffers;

@@ -161,6 +161,7 @@ impl Sealed {
             versions,
             hashed_with: Vec::new(),
             may_have_filled: attempt.task.pipeline.fills_absent_chunks(),
+            absent_elements: None,
             recipe: attempt.task.manifest_recipe(),
             kept_from: None,
             files,

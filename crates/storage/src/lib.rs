@@ -48,8 +48,8 @@ pub use commit::{
     VerifyReport, WriteMode, is_bookkeeping,
 };
 pub use commit::{
-    ChunkFile, DisplacedHead, EditBase, Head, Patch, ReplacedFile, RepositoryFiles, UnknownGaps,
-    UpdateBase, chunks_digest,
+    ChunkFile, DisplacedHead, EditBase, Head, InputCounts, Patch, ReplacedFile, Replacement,
+    RepositoryFiles, RevisionFiles, StoredFile, UpdateBase, chunks_digest,
 };
 pub use error::{Error, Fence, Result, is_bucket_full};
 pub use fs::{

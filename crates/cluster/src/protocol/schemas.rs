@@ -13,7 +13,7 @@ use crate::{
     auth::Grants,
     coordinator::{
         declarations::DeclarationList,
-        jobs::{FindExtensions, PlanRequest},
+        jobs::{CompareUpdate, FindExtensions, PlanRequest},
     },
     election::Lease,
     protocol::{
@@ -43,6 +43,7 @@ fn messages() {
         with_call::<super::WatchStore>,
         with_call::<PlanRequest>,
         with_call::<FindExtensions>,
+        with_call::<CompareUpdate>,
         with_call::<crate::dashboard::thumbnails::layout::ThumbnailLayout>,
     ];
     let declared_in =

@@ -9,7 +9,7 @@ use gridshift_shuffle::SourceCheck;
 
 pub(crate) use self::decoder::read_in_child;
 use crate::{
-    coordinator::jobs::{FindExtensions, PlanRequest},
+    coordinator::jobs::{CompareUpdate, FindExtensions, PlanRequest},
     dashboard::thumbnails::layout::ThumbnailLayout,
 };
 
@@ -26,6 +26,9 @@ pub fn run_subprocess() -> io::Result<()> {
         return subprocess::respond(&map);
     }
     if let Some(call) = FindExtensions::decode_request(&request) {
+        return subprocess::respond(&call);
+    }
+    if let Some(call) = CompareUpdate::decode_request(&request) {
         return subprocess::respond(&call);
     }
     subprocess::respond(&SourceCheck::decode_request(&request).ok_or(io::ErrorKind::InvalidData)?)

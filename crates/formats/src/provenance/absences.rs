@@ -1,13 +1,18 @@
 //! Which chunks of a variable are absent. A source that keeps its labels can still lose its chunks.
 
-use std::{collections::BTreeMap, io::Read, ops::Range, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io::Read,
+    ops::Range,
+    time::Duration,
+};
 
 use gridshift_grid::{
-    AxisChunks, Concatenated, Dataset, Input, Region,
+    AxisChunks, Concatenated, Dataset, Input, Labels, Region,
     index::{length, product, ravel, unravel},
 };
 use gridshift_plan::AbsentChunks;
-use gridshift_storage::{Location, StoreProvider, UnknownGaps, Version, with_retries};
+use gridshift_storage::{Location, StoreProvider, Version, with_retries};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
@@ -15,7 +20,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{
     label_set::{compress, decompress},
     runs::Runs,
-    sources::{Selection, SourceVariable, length_along},
+    sources::{Selection, SourceVariable, Sources, length_along},
 };
 use crate::{Catalog, Result, SourceArray};
 
@@ -126,6 +131,13 @@ impl ChunkGrid {
         self.axes.iter().zip(places).map(|((dim, all), at)| (dim, &all[at as usize])).collect()
     }
 
+    /// The number of the first chunk along `dim` in the row of the chunk `number`.
+    fn first_along(&self, dim: &String, number: u64) -> u64 {
+        let faster = self.axes.iter().skip_while(|(own, _)| *own != dim).skip(1);
+        let stride = product(faster.map(|(_, chunks)| chunks.len() as u64));
+        number - number / stride % self.axes[dim].len() as u64 * stride
+    }
+
     fn input(&self, dataset: &Dataset, number: u64) -> Input {
         let (variable, chunk) = (&dataset.variables[&self.variable], self.chunk(number));
         let index: Vec<_> =
@@ -167,22 +179,6 @@ impl Absences {
     }
 }
 
-/// What a result has read of a variable whose absent chunks its update fills.
-pub(super) struct EarlierReading<'a> {
-    pub variable: &'a SourceVariable<'a>,
-    pub selection: Selection,
-    /// The dimension that has dates.
-    pub time: Option<String>,
-}
-
-/// The absent chunks of some [`EarlierReading`]s.
-pub(super) struct Gaps {
-    pub shares: UnknownGaps,
-    /// Whether steps at the end await their chunks while earlier ones lack theirs. Each chunk that has
-    /// come could then make up for one that is lost.
-    pub may_roll: bool,
-}
-
 /// Looks up which chunks of a catalog's variables are in their store, for a limited time.
 pub(super) struct ChunkSurvey<'a> {
     catalog: &'a dyn Catalog,
@@ -191,6 +187,8 @@ pub(super) struct ChunkSurvey<'a> {
     lookups: ChunkLookups,
     deadline: Instant,
     is_out_of_time: bool,
+    /// Whether some steps lack a chunk, and no record says whether the result has read it.
+    pub has_unexplained_gap: bool,
 }
 
 impl<'a> ChunkSurvey<'a> {
@@ -202,7 +200,15 @@ impl<'a> ChunkSurvey<'a> {
         lookups: ChunkLookups,
     ) -> Self {
         let deadline = Instant::now() + ROUND_TIME;
-        Self { catalog, stores, tables, lookups, deadline, is_out_of_time: false }
+        Self {
+            catalog,
+            stores,
+            tables,
+            lookups,
+            deadline,
+            is_out_of_time: false,
+            has_unexplained_gap: false,
+        }
     }
 
     /// The lookups so far, if time ran out. The survey's answers then count for nothing.
@@ -223,6 +229,33 @@ impl<'a> ChunkSurvey<'a> {
         selection: &Selection,
         earlier: &[Absences],
     ) -> Result<Option<Vec<u64>>> {
+        self.first_absent(name, selection, (earlier, None)).await
+    }
+
+    /// Notes in [`Self::has_unexplained_gap`] whether `variable` has such a chunk. One does not count if its cells
+    /// lack all their steps, as those of land do: had they had any values, they would now become missing.
+    pub async fn look_for_gaps(
+        &mut self,
+        (sources, variable): (&Sources<'_>, &SourceVariable<'_>),
+        selection: &Selection,
+        earlier: &[Absences],
+    ) -> Result<()> {
+        let is_joined = self.catalog.dataset().concatenations.contains_key(variable.qualified);
+        let is_time =
+            |dim: &&String| matches!(sources.labels(variable, dim), Some(Labels::Times(_)));
+        let time = selection.keys().find(is_time).filter(|_| !is_joined);
+        let gap = self.first_absent(variable.qualified, selection, (earlier, time)).await?;
+        self.has_unexplained_gap |= gap.is_some();
+        Ok(())
+    }
+
+    /// Like [`Self::first_lost`], but for chunks that are absent all along the dimension `time`.
+    async fn first_absent(
+        &mut self,
+        name: &str,
+        selection: &Selection,
+        (earlier, time): (&[Absences], Option<&String>),
+    ) -> Result<Option<Vec<u64>>> {
         let unpack = |absences| {
             let (Absences { bitmap, .. }, mut bytes): (&Absences, _) = (absences, Vec::new());
             decompress(bitmap).read_to_end(&mut bytes).ok();
@@ -231,69 +264,18 @@ impl<'a> ChunkSurvey<'a> {
         let earlier: Vec<(&Absences, _)> = earlier.iter().map(unpack).collect();
         let found = self.grids_with_absences(name, selection).await?;
         Ok(found.iter().find_map(|(grid, bitmap)| {
+            let with_steps: Option<BTreeSet<_>> = time.map(|time| {
+                let present = (0..grid.count()).filter(|&number| !is_set(bitmap, number));
+                present.map(|number| grid.first_along(time, number)).collect()
+            });
             let lost = (0..grid.count()).filter(|&number| is_set(bitmap, number)).find(|&number| {
                 let chunk = grid.chunk(number);
-                !earlier.iter().any(|(absences, bitmap)| absences.include(bitmap, &chunk))
+                time.zip(with_steps.as_ref())
+                    .is_none_or(|(time, all)| all.contains(&grid.first_along(time, number)))
+                    && !earlier.iter().any(|(absences, bitmap)| absences.include(bitmap, &chunk))
             });
             lost.map(|number| grid.input(self.catalog.dataset(), number).index)
         }))
-    }
-
-    /// How many elements the `selection` of the variable `name` lacks at each position along `dim`.
-    async fn absent_along(
-        &mut self,
-        name: &str,
-        selection: &Selection,
-        dim: &String,
-    ) -> Result<Vec<u64>> {
-        let mut absent = vec![0; selection[dim].len() as usize];
-        for (grid, bitmap) in self.grids_with_absences(name, selection).await? {
-            for number in (0..grid.count()).filter(|&number| is_set(&bitmap, number)) {
-                let mut chunk = grid.chunk(number);
-                let (_, steps) = chunk.remove(dim).expect("a grid has the selection's dimensions");
-                let elements = product(chunk.values().map(|(_, positions)| length(positions)));
-                let own = absent.iter_mut().take(steps.end as usize).skip(steps.start as usize);
-                own.for_each(|count| *count += elements);
-            }
-        }
-        Ok(absent)
-    }
-
-    /// Measures the gaps in what a result has `read`. `None` if there are none.
-    pub async fn gaps(&mut self, read: &[EarlierReading<'_>]) -> Result<Option<Gaps>> {
-        // Of the old and of the new selection: all elements, and the absent ones.
-        let (mut sums, mut is_regular, mut may_roll) = ([(0.0, 0.0); 2], true, false);
-        let (mut lacks_tiles, mut lacks_end) = (false, false);
-        for EarlierReading { variable, selection, time } in read {
-            let Some(dim) = time.as_ref().or(selection.keys().next()) else { continue };
-            for (at, selection) in [selection, &variable.read].into_iter().enumerate() {
-                let all = product(selection.values().map(Runs::len));
-                if all == 0 || !selection.contains_key(dim) {
-                    continue;
-                }
-                let absent = self.absent_along(variable.qualified, selection, dim).await?;
-                sums[at].0 += all as f64;
-                sums[at].1 += absent.iter().sum::<u64>() as f64;
-                let per_step = all / absent.len() as u64;
-                let written = absent.iter().rposition(|&own| own < per_step).map_or(0, |at| at + 1);
-                lacks_tiles |= at == 0 && absent[0] > 0;
-                lacks_end |= at == 0 && written < absent.len();
-                if at == 0 && absent[..written].iter().any(|&own| own != absent[0]) {
-                    is_regular = false;
-                    may_roll |= time.is_some() && written < absent.len();
-                }
-            }
-        }
-        let [present_of_old, present_of_new] = sums.map(|(all, absent)| 1.0 - absent / all);
-        let shares = UnknownGaps {
-            present_of_old,
-            present_of_new,
-            is_regular,
-            lacks_tiles,
-            lacks_end,
-            is_base_unfinished: false,
-        };
-        Ok((sums[0].1 > 0.0).then_some(Gaps { shares, may_roll }))
     }
 
     async fn grids_with_absences(

@@ -100,9 +100,29 @@ impl Coverage {
         Ok(coverage)
     }
 
-    /// Whether its plan fails on any absent chunk.
-    pub fn fills_nothing(&self) -> bool {
-        self.variables.iter().all(|own| own.chunk_shape.is_empty() && own.absences.is_empty())
+    /// The last date on each axis of dates. `None` if the `next` coverage differs in more than its dates, or
+    /// begins earlier.
+    pub fn ends_before(&self, next: &Self) -> Option<Vec<f64>> {
+        if self.variables.len() != next.variables.len() {
+            return None;
+        }
+        let mut ends = Vec::new();
+        for (old, new) in self.variables.iter().zip(&next.variables) {
+            if old.name != new.name || old.axes.len() != new.axes.len() {
+                return None;
+            }
+            for (&old, &new) in old.axes.iter().zip(&new.axes) {
+                let (old, new) = (self.axes.get(old)?, next.axes.get(new)?);
+                let span = |axis: &CoveredAxis| axis.labels.first()?.span();
+                match span(old).zip(span(new)) {
+                    Some(([first, last], [now, _])) if now >= first => ends.push(last),
+                    None if old.labels == new.labels
+                        && (old.hull == new.hull || !old.labels.is_empty()) => {}
+                    _ => return None,
+                }
+            }
+        }
+        Some(ends)
     }
 
     /// Returns the number of the axis on which these `coordinates` identify the elements that are `read`.

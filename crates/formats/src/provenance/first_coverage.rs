@@ -7,10 +7,11 @@ use gridshift_plan::split_qualified_name;
 use serde::Deserialize;
 
 use super::{
-    absences::EarlierReading,
+    absences::ChunkSurvey,
     runs::Runs,
     sources::{SourceVariable, Sources, length_along},
 };
+use crate::Result;
 
 #[derive(Deserialize)]
 pub(super) struct FirstCoverage {
@@ -92,24 +93,41 @@ impl FirstCoverage {
         None
     }
 
-    /// The steps that were read of each variable that is filled now.
-    pub fn readings<'a>(&self, sources: &'a Sources<'a>) -> Vec<EarlierReading<'a>> {
-        let reading = |variable: &'a SourceVariable<'a>| {
+    /// Describes an absent chunk among the steps that were read, if the counts of valid values could not show
+    /// that it is lost.
+    pub async fn first_hidden_absence(
+        &self,
+        sources: &Sources<'_>,
+        survey: &mut ChunkSurvey<'_>,
+    ) -> Result<Option<String>> {
+        for variable in sources.variables.iter().filter(|variable| variable.fills) {
             let is_namesake = |name: &&String| Some(split_qualified_name(name).1) == variable.name;
-            let mut axes = self.axes_of(variable.qualified);
-            if axes.is_empty() {
-                axes = self.axes_of(self.variables.keys().find(is_namesake)?);
-            }
-            let (mut selection, mut time) = (variable.read.clone(), None);
-            for axis in axes.into_iter().filter(|axis| !axis.spans.is_empty()) {
+            let same = self.variables.get_key_value(variable.qualified).map(|(name, _)| name);
+            let Some(name) = same.or_else(|| self.variables.keys().find(is_namesake)) else {
+                continue;
+            };
+            let mut selection = variable.read.clone();
+            for axis in self.axes_of(name).into_iter().filter(|axis| !axis.spans.is_empty()) {
                 let steps = (0..).zip(seconds(sources, variable, &axis.dim));
                 let steps = steps.filter(|(_, time)| axis.has(*time));
                 selection.insert(axis.dim.clone(), Runs::union(steps.map(|(at, _)| at..at + 1)));
-                time = Some(axis.dim.clone());
             }
-            Some(EarlierReading { variable, selection, time })
-        };
-        sources.variables.iter().filter(|variable| variable.fills).filter_map(reading).collect()
+            if !variable.may_hide_absences {
+                survey.look_for_gaps((sources, variable), &selection, &[]).await?;
+            } else if let Some(index) =
+                survey.first_lost(variable.qualified, &selection, &[]).await?
+            {
+                return Ok(Some(format!(
+                    "`{name}` lacks chunks such as {index:?}, and Gridshift 0.7.0 did not record whether it had them"
+                )));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The last date of each axis that has dates.
+    pub fn ends(&self) -> Vec<f64> {
+        self.axes.iter().filter_map(|axis| Some(axis.spans.last()?.seconds[1] as f64)).collect()
     }
 
     fn axes_of(&self, variable: &str) -> Vec<&Axis> {

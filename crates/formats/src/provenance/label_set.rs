@@ -162,6 +162,15 @@ impl LabelSet {
         })
     }
 
+    /// The first and the last label in seconds since 1970, if they are dates.
+    pub fn span(&self) -> Option<[f64; 2]> {
+        let ends = [self.labels().next()?, self.labels().last()?];
+        match (self.kind, ends) {
+            (LabelKind::Dates, [Label::Number(first), Label::Number(last)]) => Some([first, last]),
+            _ => None,
+        }
+    }
+
     /// The label at `position`, for a message. A date shows as a number.
     pub fn show(&self, position: u64) -> String {
         match self.labels().nth(position as usize) {

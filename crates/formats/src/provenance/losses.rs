@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use gridshift_grid::{Labels, index::length};
 
 use super::{
-    absences::{ChunkSurvey, EarlierReading, chunk_shape},
+    absences::{ChunkSurvey, chunk_shape},
     coverage::{Coverage, CoveredAxis, CoveredVariable},
     label_set::{LabelKind, LabelSet, are_unique, digest},
     runs::Runs,
@@ -35,15 +35,13 @@ struct Located<'a> {
 
 /// Describes the first part of `coverage` that `sources` cannot give again.
 ///
-/// A chunk that is smaller than it was may be absent because it never held a value. So may any, if the
-/// coverage `is_unsurveyed`. If there are such, it adds all that is filled to the `doubtful` readings.
-pub(super) async fn first_loss<'a>(
-    (coverage, is_unsurveyed): (&'a Coverage, bool),
-    sources: &'a Sources<'a>,
+/// An absent chunk that the update reads may never have held a value: if it is smaller than chunks were, or if no
+/// absences were recorded, unless the result `has_read_every_input`. The complete update's counts then decide.
+pub(super) async fn first_loss(
+    (coverage, has_read_every_input): (&Coverage, bool),
+    sources: &Sources<'_>,
     survey: &mut ChunkSurvey<'_>,
-    doubtful: &mut Vec<EarlierReading<'a>>,
 ) -> Result<Option<String>> {
-    let (mut readings, mut is_in_doubt) = (Vec::new(), false);
     let addresses = coverage.variables.iter().map(|old| old.address.as_str()).collect();
     let comparison = Comparison { coverage, sources, addresses };
     for old in &coverage.variables {
@@ -78,28 +76,19 @@ pub(super) async fn first_loss<'a>(
                 .get(dim)
                 .is_none_or(|read| runs.iter().all(|(_, run)| read.contains(&run)))
         };
-        if (successor.fills || !selection.iter().all(is_read))
+        let shape = chunk_shape(sources.catalog.dataset(), successor.qualified);
+        let is_finer = shape.iter().zip(&old.chunk_shape).any(|(now, before)| now < before);
+        let is_left_to_counts = old.chunk_shape.is_empty() && !has_read_every_input
+            || is_finer && !successor.may_hide_absences;
+        if successor.fills && is_finer {
+            survey.look_for_gaps((sources, successor), &selection, &old.absences).await?;
+        }
+        if (successor.fills && !is_left_to_counts || !selection.iter().all(is_read))
             && let Some(index) =
                 survey.first_lost(successor.qualified, &selection, &old.absences).await?
         {
-            let shape = chunk_shape(sources.catalog.dataset(), successor.qualified);
-            let is_finer = shape.iter().zip(&old.chunk_shape).any(|(now, before)| now < before);
-            if !((is_finer || is_unsurveyed) && successor.fills && selection.iter().all(is_read)) {
-                return Ok(Some(format!(
-                    "{called} has lost chunks that it had, such as {index:?}"
-                )));
-            }
-            is_in_doubt = true;
+            return Ok(Some(format!("{called} has lost chunks that it had, such as {index:?}")));
         }
-        if successor.fills {
-            let is_time =
-                |dim: &&String| matches!(sources.labels(successor, dim), Some(Labels::Times(_)));
-            let time = selection.keys().find(is_time).cloned();
-            readings.push(EarlierReading { variable: successor, selection, time });
-        }
-    }
-    if is_in_doubt {
-        doubtful.append(&mut readings);
     }
     Ok(None)
 }

@@ -5,9 +5,12 @@
 //!                              labels and absent chunks
 //! ```
 //!
+//! That is checked as an update is planned. Once it is complete, [`comparison`] checks its values.
+//!
 //! **Invariant.** An update drops only what its sources could give again, and no attribute that a user has set.
 
 mod absences;
+mod comparison;
 mod coverage;
 mod first_coverage;
 mod label_set;
@@ -21,13 +24,14 @@ use std::collections::BTreeSet;
 
 use gridshift_plan::{LogicalPlan, PhysicalPlan};
 use gridshift_storage::{
-    Destination, Error, Location, ReadAccess, ResultMetadata, StoreProvider, UnknownGaps,
-    UpdateBase,
+    Destination, Error, Location, ReadAccess, ResultMetadata, StoreProvider, UpdateBase,
 };
 use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
 
-pub use self::absences::ChunkLookups;
+pub use self::{
+    absences::ChunkLookups,
+    comparison::{EarlierInputs, UpdateComparison},
+};
 use self::{
     absences::ChunkSurvey, coverage::Coverage, first_coverage::FirstCoverage, sources::Sources,
 };
@@ -45,6 +49,10 @@ struct Provenance {
     first_coverage: Option<FirstCoverage>,
     /// The hash of each attribute that the job itself has given the result.
     attributes: BTreeSet<u32>,
+    /// Whether this update has found a gap that may have moved since its base was computed. Counts would not
+    /// show that, so the update may then change no value.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_unexplained_gap: bool,
 }
 
 /// A request that has been planned on its sources.
@@ -59,6 +67,8 @@ pub struct PlannedResult<'a> {
     pub access: &'a ReadAccess,
     /// A folder for tables of references.
     pub tables: &'a Location,
+    /// Whether an update may drop what its sources have lost.
+    pub allows_loss: bool,
 }
 
 fn refusal(dest: &Destination, problem: String) -> crate::Error {
@@ -72,19 +82,16 @@ impl Provenance {
     }
 }
 
-/// The `planned` provenance with the elements and absences of one that was `surveyed` later, if they differ.
-pub fn with_elements_of(planned: &str, surveyed: &str) -> Option<String> {
-    #[derive(Serialize, Deserialize)]
-    struct Parts<'a> {
-        #[serde(borrow)]
-        elements: &'a RawValue,
-        #[serde(borrow)]
-        attributes: &'a RawValue,
-    }
-    let planned: Parts = serde_json::from_str(planned).ok()?;
-    let Parts { elements, .. } = serde_json::from_str(surveyed).ok()?;
-    let differs = elements.get() != planned.elements.get();
-    serde_json::to_string(&Parts { elements, ..planned }).ok().filter(|_| differs)
+/// See [`EarlierInputs::ends`], for a result with the `old` provenance and its update with the `new` one.
+fn earlier_ends(old: Option<Provenance>, new: Option<Provenance>) -> Option<Vec<f64>> {
+    let Provenance { coverage, first_coverage, .. } = old?;
+    let mut ends = match coverage {
+        Some(coverage) => coverage.ends_before(&new?.coverage?)?,
+        None => first_coverage?.ends(),
+    };
+    ends.sort_by(|one, other| other.total_cmp(one));
+    ends.dedup();
+    Some(ends)
 }
 
 /// Adds the attributes that users have set in `base` to `metadata`. Describes one that would be lost.
@@ -120,44 +127,54 @@ impl PlannedResult<'_> {
     ) -> Result<Option<ChunkLookups>> {
         let sources = Sources::new(self.catalog, self.request, self.plan).await?;
         let mut survey = ChunkSurvey::new(self.catalog, stores, self.tables, lookups);
-        let provenance = Provenance {
+        let mut provenance = Provenance {
             coverage: Some(Coverage::of(&sources, &mut survey).await?),
             first_coverage: None,
+            has_unexplained_gap: false,
             attributes: attribute_hashes(&metadata.objects),
         };
         metadata.provenance = serde_json::to_string(&provenance).expect("it is plain data");
         let Some(dest) = updates else { return Ok(survey.unfinished()) };
         let base = dest.update_base(metadata_format()).await?;
-        metadata.checked_base = Some(base.checked(None));
+        metadata.checked_base = Some(base.checked());
         if base.provenance.is_empty() {
             return Ok(survey.unfinished());
         }
         let last_job = Provenance::parse(&base.provenance, dest)?;
         let lost_attribute = keep_attributes(&base, dest, metadata)?;
-        let mut gaps = None;
-        let loss = self
-            .first_loss((stores, dest, metadata), last_job, &sources, (&mut survey, &mut gaps))
-            .await?;
-        metadata.checked_base = Some(base.checked(gaps));
+        let mut loss = None;
+        if !self.allows_loss {
+            loss =
+                self.first_loss((stores, dest, metadata), last_job, &sources, &mut survey).await?;
+        }
+        provenance.has_unexplained_gap = survey.has_unexplained_gap;
+        metadata.provenance = serde_json::to_string(&provenance).expect("it is plain data");
         if let Some(lookups) = survey.unfinished() {
             return Ok(Some(lookups));
         }
-        loss.or(lost_attribute).map_or(Ok(None), |loss| {
-            Err(refusal(dest, format!(
-                "is not updated, because it would lose data: {loss:.1200}\n  Nothing was changed. Restore \
-                 the source, or use --overwrite to replace the result with what the source has now."
-            )))
-        })
+        let (loss, remedy) = match (loss, lost_attribute) {
+            (Some(loss), _) => {
+                (loss, "Restore the source, or accept that with --allow-loss. With --overwrite")
+            }
+            (None, Some(loss)) => (loss, "With --overwrite"),
+            (None, None) => return Ok(None),
+        };
+        Err(refusal(
+            dest,
+            format!(
+                "is not updated, because it would lose data: {loss:.1200}\n  Nothing was changed. {remedy} the \
+             result is replaced as a whole."
+            ),
+        ))
     }
 
-    /// Describes a part of the result in `dest` that `sources` cannot give again. Notes any `unknown` gaps,
-    /// which only the update's counts can judge.
+    /// Describes a part of the result in `dest` that `sources` cannot give again.
     async fn first_loss(
         &self,
         (stores, dest, metadata): (&dyn StoreProvider, &Destination, &ResultMetadata),
         mut provenance: Provenance,
         sources: &Sources<'_>,
-        (survey, unknown): (&mut ChunkSurvey<'_>, &mut Option<UnknownGaps>),
+        survey: &mut ChunkSurvey<'_>,
     ) -> Result<Option<String>> {
         let mut is_exact = true;
         // The main branch may have been reset to the snapshot of another job than the last.
@@ -167,33 +184,20 @@ impl PlannedResult<'_> {
                 None => is_exact = false,
             }
         }
-        // A run that has failed for an absent chunk has recorded none, though it never had that one.
-        let is_unsurveyed = provenance.coverage.as_ref().is_some_and(Coverage::fills_nothing)
-            && sources.variables.iter().any(|variable| variable.fills)
-            && dest.is_first_run_unfinished().await?;
-        let mut doubtful = Vec::new();
+        let fills = sources.variables.iter().any(|variable| variable.fills);
+        let has_read_every_input = fills && dest.has_read_every_input().await?;
         let loss = match (&provenance.coverage, &provenance.first_coverage) {
             (Some(coverage), _) => {
-                losses::first_loss((coverage, is_unsurveyed), sources, survey, &mut doubtful)
+                losses::first_loss((coverage, has_read_every_input), sources, survey)
                     .await?
                     .or_else(|| series::first_loss(coverage, sources))
             }
-            (None, Some(first)) => {
-                doubtful = first.readings(sources);
-                first.first_loss(sources)
-            }
+            (None, Some(first)) => match first.first_loss(sources) {
+                None => first.first_hidden_absence(sources, survey).await?,
+                loss => loss,
+            },
             (None, None) => None,
         };
-        if loss.is_none()
-            && let Some(gaps) = survey.gaps(&doubtful).await?
-        {
-            if !is_unsurveyed
-                && (gaps.may_roll || gaps.shares.exceed(dest.counts_with_filling().await?))
-            {
-                return Ok(Some("its source lacks chunks that it seems to have had".into()));
-            }
-            *unknown = Some(UnknownGaps { is_base_unfinished: is_unsurveyed, ..gaps.shares });
-        }
         if loss.is_some() || is_exact && provenance.coverage.is_some() {
             return Ok(loss);
         }

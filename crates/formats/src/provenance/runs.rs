@@ -50,6 +50,17 @@ impl Runs {
         self.iter().flat_map(|(first, indices)| (first..).zip(indices))
     }
 
+    /// Like [`Self::pairs`], for these `positions` alone.
+    pub fn pairs_in(&self, positions: Range<u64>) -> impl Iterator<Item = (u64, u64)> {
+        let Range { start, end } = positions;
+        let skipped = self.0.partition_point(|(first, indices)| first + length(indices) <= start);
+        let runs = self.0[skipped..].iter().take_while(move |(first, _)| *first < end);
+        runs.flat_map(move |(first, indices)| {
+            let own = start.max(*first)..end.min(first + length(indices));
+            own.map(move |position| (position, indices.start + position - first))
+        })
+    }
+
     pub fn indices(&self) -> impl Iterator<Item = u64> {
         self.iter().flat_map(|(_, indices)| indices)
     }

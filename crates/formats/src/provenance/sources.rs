@@ -45,6 +45,8 @@ pub(super) struct SourceVariable<'a> {
     pub read: Selection,
     /// Whether the plan reads absent chunks as the fill value.
     pub fills: bool,
+    /// Whether the elements of such a chunk may count as valid.
+    pub may_hide_absences: bool,
     /// The operators that read its source.
     scans: Vec<usize>,
 }
@@ -127,6 +129,7 @@ impl<'a> Sources<'a> {
             scanned.entry(source).or_insert_with(first).2.push(id);
         }
         let (dataset, readings) = (catalog.dataset(), readings(catalog.dataset(), plan));
+        let hides = plan.stages().iter().any(|stage| stage.pipeline.may_hide_absent_chunks());
         let variables = dataset.variables.iter().filter_map(|(qualified, variable)| {
             let (source, name) = split_qualified_name(qualified);
             let (is_literal, place, scans) = scanned.get(&source.map(String::from))?.clone();
@@ -134,7 +137,18 @@ impl<'a> Sources<'a> {
             let read = read.into_iter().map(|(dim, all)| (dim.into(), Runs::union(all))).collect();
             let address = abridged(source.or(catalog.name()).unwrap_or_default());
             let name = (!is_literal).then_some(name);
-            Some(SourceVariable { qualified, name, address, place, variable, read, fills, scans })
+            let may_hide_absences = fills && hides;
+            Some(SourceVariable {
+                qualified,
+                name,
+                address,
+                place,
+                variable,
+                read,
+                fills,
+                may_hide_absences,
+                scans,
+            })
         });
         let mut sources =
             Self { catalog, variables: variables.collect(), request, auxiliary: BTreeMap::new() };

@@ -25,6 +25,7 @@ mod node;
 mod protection;
 mod rechunked;
 mod references;
+mod replaced_files;
 mod result;
 mod same_values;
 mod spare_links;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use gridshift_plan::PhysicalPlan;
-use gridshift_storage::{Claim, Error, Result, ResultMetadata, chunks_digest};
+use gridshift_storage::{Claim, Error, Manifest, Result, ResultMetadata, chunks_digest};
 use icechunk_format::{
     ChunkId, ChunkIndices, SnapshotId,
     manifest::ManifestRef,
@@ -228,12 +228,8 @@ impl Repository<'_> {
             })
         };
         for _ in 0..MAX_ATTEMPTS {
-            let (manifest, mut arrays) =
-                (self.dest.manifest(run.claim, index).await?, ChunksByArray::new());
-            for file in &manifest.references {
-                let chunk = Chunk::in_file(ChunkId::new(file.chunk_id()), file.len, file.checksum);
-                self.add_chunk(&mut arrays, &file.key, chunk)?;
-            }
+            let manifest = self.dest.manifest(run.claim, index).await?;
+            let arrays = self.chunks_in(&manifest)?;
             if manifest.renamed_by.unwrap_or(manifest.job) == run.job || arrays.iter().all(is_named)
             {
                 return Ok((arrays, chunks_digest(&manifest.references)));
@@ -241,6 +237,16 @@ impl Repository<'_> {
             self.dest.rename_references(&manifest, run.job, run.claim).await?;
         }
         Err(self.refusal("has chunks that other jobs keep renaming"))
+    }
+
+    /// The chunks that a sub-shuffle's `manifest` refers to.
+    pub(super) fn chunks_in(self, manifest: &Manifest) -> Result<ChunksByArray> {
+        let mut arrays = ChunksByArray::new();
+        for file in &manifest.references {
+            let chunk = Chunk::in_file(ChunkId::new(file.chunk_id()), file.len, file.checksum);
+            self.add_chunk(&mut arrays, &file.key, chunk)?;
+        }
+        Ok(arrays)
     }
 
     /// The nodes that the documents among `objects` describe, and the chunks of their coordinates.

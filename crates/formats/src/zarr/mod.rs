@@ -5,7 +5,7 @@
 
 pub(crate) mod data_type;
 mod intermediate;
-mod read;
+pub(crate) mod read;
 pub(crate) mod write;
 
 pub use self::{

@@ -78,6 +78,20 @@ impl Stage {
         })
     }
 
+    /// The time axis, and the index of its first selected step that is later than a date in `seconds` since
+    /// 1970. `None` if there is no such step.
+    pub fn first_step_after(&self, seconds: f64) -> Option<(usize, u64)> {
+        let (axis, times) = (self.outer_axis(), self.times.as_ref()?);
+        let is_later = |&step: &u64| times.nanos_since_1970(step) as f64 / 1e9 > seconds + 0.5;
+        Some((
+            axis,
+            self.selection.0[axis]
+                .clone()
+                .take_while(|&step| step < times.count())
+                .find(is_later)?,
+        ))
+    }
+
     /// The length of a shard on each axis, in tiles.
     pub fn tiles_per_shard(&self) -> Vec<u64> {
         self.axes.iter().map(|axis| axis.tiles_per_shard).collect()

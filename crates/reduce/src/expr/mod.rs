@@ -155,6 +155,17 @@ impl Expr {
             if starts.iter().any(|start| name.starts_with(start)))
     }
 
+    /// Whether the result may have a value where an input has none, as that of a comparison or of `fillna` has.
+    pub fn may_hide_missing(&self) -> bool {
+        let hides = |function: &Function| {
+            matches!(function.rule, Rule::Predicate | Rule::Choice | Rule::Cast(Type::Bool))
+                || ["fmax", "fmin", "power"].contains(&function.name)
+        };
+        self.0.iter().any(
+            |node| matches!(node, Node::Call(name, _) if Function::find(name).is_ok_and(hides)),
+        )
+    }
+
     /// Checks the types, and returns how the result's elements are held. They are never packed.
     pub fn result(&self, inputs: &[Encoding]) -> Result<Encoding, InvalidRequest> {
         Self::common_result(std::slice::from_ref(self), inputs)

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use gridshift_failure::FailureKind;
 use gridshift_shuffle::Progress;
 use gridshift_storage::{Claim, Location};
 use tokio::time::Instant;
@@ -52,6 +53,13 @@ impl Job {
             let note =
                 format!("\n  No later job resumes this one, since {function} has no version.");
             failure.message = failure.message.clone().then(note);
+        }
+        // The sub-shuffles of an update that DEST refuses are committed, but no reader sees them.
+        let is_refused = self.record.claim.is_some_and(Claim::is_update)
+            && self.uncommitted() == 0
+            && reason.failure.as_ref().is_some_and(|own| own.kind == FailureKind::DestConflict);
+        if is_refused {
+            return reason.complete("All of the update has been computed.", status);
         }
         reason.complete(&in_dest.describe(plan, may_be_more), status)
     }

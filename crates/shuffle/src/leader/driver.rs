@@ -246,6 +246,7 @@ impl LeaderDriver {
                 // those are checked on both sides of its look at the chunks (journal 975).
                 inputs.check_metadata().await?;
                 let manifest = self.restore(&inputs, Some((&dest, claim))).await?;
+                let manifest = Box::pin(inputs.with_absences(manifest)).await?;
                 inputs.check_metadata().await?;
                 committing = timer.waiting(Activity::Committing);
                 (dest.commit(claim, manifest).await?, None)
@@ -257,6 +258,7 @@ impl LeaderDriver {
             (Slot::Open, Reuse::Never | Reuse::Keep(_)) => {
                 drop(committing);
                 let (manifest, versions) = self.compute(&inputs, &mut actions).await?;
+                let manifest = Box::pin(inputs.with_absences(manifest)).await?;
                 committing = timer.waiting(Activity::Committing);
                 self.commit(&dest, claim, manifest, &versions).await?
             }

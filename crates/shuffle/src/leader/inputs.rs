@@ -34,7 +34,7 @@ const MAX_HASHING_THREADS: usize = 8;
 /// How many inputs are hashed under one CPU permit.
 const INPUTS_PER_PERMIT: usize = 16;
 /// How many inputs are opened at once, to see whether they are there.
-const CONCURRENT_PROBES: usize = 8;
+pub(super) const CONCURRENT_PROBES: usize = 8;
 /// How often the inputs' versions are looked up while a long read lasts (journal 386).
 const RECHECK_INTERVAL: Duration = Duration::from_mins(1);
 /// The pause after such a lookup is at least this many times as long as the lookup took.
@@ -195,16 +195,16 @@ impl<'a> Inputs<'a> {
     /// Fails if an input chunk is absent that the task may not fill. A version does not tell: the
     /// chunks of a shard or a NetCDF file share one.
     async fn check_present(&self) -> Result<()> {
-        let check = |input| {
-            let (source, input) = (self.source.clone(), self.task.sub_shuffle.input(input));
-            async move {
-                let permit = self.worker.budgets.cpu_permits.acquire(self.priority).await;
-                let check = move || (source.check_present(&input), permit).0;
-                self.scope.blocking(check).await
-            }
-        };
-        let checks = stream::iter(0..self.task.sub_shuffle.inputs()).map(check);
+        let inputs = stream::iter(0..self.task.sub_shuffle.inputs());
+        let checks = inputs.map(|input| self.probe(self.source.clone(), input));
         checks.buffered(CONCURRENT_PROBES).try_collect().await
+    }
+
+    /// Fails if `source` lacks a chunk of this `input`, and may not fill it.
+    pub(super) async fn probe(&self, source: Arc<dyn Source>, input: u32) -> Result<()> {
+        let input = self.task.sub_shuffle.input(input);
+        let permit = self.worker.budgets.cpu_permits.acquire(self.priority).await;
+        self.scope.blocking(move || (source.check_present(&input), permit).0).await
     }
 
     /// Fails if the store denies reading an input with one of these `numbers`.

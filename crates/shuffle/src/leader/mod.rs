@@ -12,6 +12,7 @@ mod inputs;
 mod outcome;
 mod partly_filled;
 mod recheck;
+mod recount;
 mod second_look;
 mod source_check;
 mod state;
@@ -22,6 +23,7 @@ pub(crate) use self::driver::LeaderDriver;
 pub use self::inputs::Inputs;
 pub use self::{
     outcome::{LeaderStatus, Outcome, Progress},
-    recheck::Recheck,
+    recheck::{Question, Recheck},
+    recount::Recount,
     source_check::SourceCheck,
 };

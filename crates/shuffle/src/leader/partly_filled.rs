@@ -1,6 +1,6 @@
 //! What a leader does about [partly filled inputs](crate::appends), which an append rewrites.
 
-use std::{ops::Add, sync::Arc, time::Duration};
+use std::{ops::Add, time::Duration};
 
 use futures::future::OptionFuture;
 use gridshift_failure::{Failure, FailureKind};
@@ -150,43 +150,53 @@ impl Inputs<'_> {
     }
 
     /// Reads `inputs` one by one, and adds up their element hashes as readers do: once for each tile.
-    /// Also returns the versions that were read. A child decodes them, since nothing would trace a crash here to its input.
+    /// Also returns the versions that were read.
     async fn hash_elements(&self, inputs: &[u32]) -> Result<(u64, Vec<Version>), Outcome> {
-        let (task, budgets) = (Arc::new(self.task.clone()), &self.worker.budgets);
-        let stride = task.sub_shuffle.largest_input_elements() * task.pipeline.element_bytes();
-        let bytes = stride + self.source.read_memory(1, stride).total_bytes(1);
         let (mut sum, mut versions) = (0_u64, Vec::new());
         for &number in inputs {
-            let reserving = budgets.memory_queue.reserve(bytes, self.priority);
-            let fits = bytes <= budgets.memory.capacity();
-            let Some(Ok(reservation)) =
-                OptionFuture::from(fits.then(|| timeout(MAX_MEMORY_WAIT, reserving))).await
-            else {
-                let problem =
-                    "no node has the memory to tell an append to the source from a change";
-                return Err(Outcome::Resigned(Failure::new(FailureKind::SourceChanged, problem)));
+            let hash = move |task: &Task, decoded: &[u8]| {
+                let tiles = task.sub_shuffle.tiles_of(number).count() as u64;
+                element_hash(task, number, decoded).wrapping_mul(tiles)
             };
-            // An empty buffer holds the reservation, so that the buffer pool evicts as much.
-            let room = budgets.buffer_pool.buffer(reservation, 0);
-            let permit = budgets.cpu_permits.acquire(self.priority).await;
-            let (task, source) = (task.clone(), self.source.clone());
-            let (sources, since) = (self.worker.sources.clone(), self.recent_since);
-            let hash = move || {
-                let (_held, mut decoded) = ((room, permit), vec![0; stride as usize]);
-                let (inputs, limits) = ([task.sub_shuffle.input(number)], FetchLimits::default());
-                let (into, work) = ((&mut *decoded, stride as usize), (&mut vec![], &mut vec![]));
-                let buffers = source.fetch_for_read(&inputs, None, into, work, limits)?;
-                sources
-                    .read_in_child(&*source, &|| task.encode_for_child(since), &inputs, buffers)
-                    .map(|read| {
-                        let tiles = task.sub_shuffle.tiles_of(number).count() as u64;
-                        (element_hash(&task, number, &decoded).wrapping_mul(tiles), read)
-                    })
-            };
-            let (hash, read) = self.scope.blocking(hash).await?;
+            let (hash, version) = self.read_again(number, hash).await?;
             sum = sum.wrapping_add(hash);
-            versions.extend(read);
+            versions.push(version);
         }
         Ok((sum, versions))
+    }
+
+    /// Returns what `measure` makes of the elements of the input `number`, and the version that was read.
+    /// A child decodes them, since nothing would trace a crash here to its input.
+    pub(super) async fn read_again(
+        &self,
+        number: u32,
+        measure: impl FnOnce(&Task, &[u8]) -> u64 + Send + 'static,
+    ) -> Result<(u64, Version), Outcome> {
+        let (task, budgets) = (self.task.clone(), &self.worker.budgets);
+        let stride = task.sub_shuffle.largest_input_elements() * task.pipeline.element_bytes();
+        let bytes = stride + self.source.read_memory(1, stride).total_bytes(1);
+        let reserving = budgets.memory_queue.reserve(bytes, self.priority);
+        let fits = bytes <= budgets.memory.capacity();
+        let Some(Ok(reservation)) =
+            OptionFuture::from(fits.then(|| timeout(MAX_MEMORY_WAIT, reserving))).await
+        else {
+            let problem = "no node has the memory to tell an append to the source from a change";
+            return Err(Outcome::Resigned(Failure::new(FailureKind::SourceChanged, problem)));
+        };
+        // An empty buffer holds the reservation, so that the buffer pool evicts as much.
+        let room = budgets.buffer_pool.buffer(reservation, 0);
+        let permit = budgets.cpu_permits.acquire(self.priority).await;
+        let (source, sources, since) =
+            (self.source.clone(), self.worker.sources.clone(), self.recent_since);
+        let read = move || {
+            let (_held, mut decoded) = ((room, permit), vec![0; stride as usize]);
+            let (inputs, limits) = ([task.sub_shuffle.input(number)], FetchLimits::default());
+            let (into, work) = ((&mut *decoded, stride as usize), (&mut vec![], &mut vec![]));
+            let buffers = source.fetch_for_read(&inputs, None, into, work, limits)?;
+            sources
+                .read_in_child(&*source, &|| task.encode_for_child(since), &inputs, buffers)
+                .map(|versions| (measure(&task, &decoded), versions[0]))
+        };
+        Ok(self.scope.blocking(read).await?)
     }
 }

@@ -3,19 +3,29 @@
 use std::time::Duration;
 
 use gridshift_failure::{Failure, FailureKind};
+use gridshift_grid::Region;
 use gridshift_runtime::{Priority, Rpc, Scope};
 use gridshift_storage::{ManifestSummary, RecentSince, StoreWatch, panics};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use super::{Inputs, Outcome};
+use super::{Inputs, Outcome, Recount};
 use crate::{Task, WorkerContext};
 
 /// A node gives a check up after this much silence: one timeout of a request, and its retry.
 const MAX_SILENCE: Duration = Duration::from_secs(35);
 const SILENCE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Asks a node whether the source is still as `manifest` has recorded it.
+/// What a node is to find out about the source of a committed sub-shuffle.
+#[derive(Serialize, Deserialize)]
+pub enum Question {
+    /// Whether the source is still as this manifest has recorded it.
+    IsUnchanged(Box<ManifestSummary>),
+    /// The [`Recount`] of these inputs, by their numbers, within this region.
+    Recount(Vec<u32>, Region),
+}
+
+/// Asks a node to look at the source of a committed sub-shuffle.
 #[derive(Serialize, Deserialize)]
 #[expect(clippy::unsafe_derive_deserialize, reason = "that code is inside `select!`")]
 pub struct Recheck {
@@ -23,8 +33,8 @@ pub struct Recheck {
     pub job: u64,
     /// The sub-shuffle's task.
     pub task: Task,
-    /// What the sub-shuffle has committed.
-    pub manifest: ManifestSummary,
+    /// What is to be found out.
+    pub question: Question,
     /// Files that have changed since then are not yet at rest.
     pub recent_since: RecentSince,
 }
@@ -32,18 +42,25 @@ pub struct Recheck {
 impl Rpc for Recheck {
     const METHOD: u8 = 25;
     /// With any outcome but `Failed`, another node may do better.
-    type Response = Result<(), Outcome>;
+    type Response = Result<Recount, Outcome>;
 }
 
 impl Recheck {
     /// Makes the check on this node.
-    pub async fn run(&self, worker: &WorkerContext, scope: &Scope) -> Result<(), Outcome> {
+    pub async fn run(&self, worker: &WorkerContext, scope: &Scope) -> Result<Recount, Outcome> {
         // The job has no place in the queue any more, and the first one there may keep its cores for hours.
         let (watch, priority) = (StoreWatch::default(), Priority::default());
         let check = Box::pin(async {
             let inputs = Inputs::open(worker, scope, &self.task, self.recent_since, &priority)?;
-            inputs.check_committed(&self.manifest).await?;
-            inputs.check_metadata().await
+            match &self.question {
+                Question::IsUnchanged(manifest) => {
+                    inputs.check_committed(manifest).await?;
+                    inputs.check_metadata().await.map(|()| Recount::of(manifest))
+                }
+                Question::Recount(numbers, region) => {
+                    Box::pin(inputs.recount(region, numbers)).await
+                }
+            }
         });
         let check = panics::as_error(check, || {
             format!("looking at the source of job {:016x} again", self.job)

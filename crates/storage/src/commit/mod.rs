@@ -65,6 +65,7 @@ mod rename;
 mod renamed_chunks;
 mod repair;
 mod replace;
+mod replacement;
 mod repository;
 mod resubmission;
 mod revision;
@@ -75,7 +76,6 @@ mod slot;
 mod stalled_markers;
 mod tombstone;
 mod update_base;
-mod valid_counts;
 mod verify;
 
 use std::{collections::BTreeSet, sync::Arc};
@@ -99,11 +99,11 @@ pub use self::{
         versions::{ANSWERS_VERSION, RESULT_FORMAT},
     },
     renamed_chunks::chunks_digest,
+    replacement::{InputCounts, Replacement, RevisionFiles, StoredFile},
     repository::{ChunkFile, RepositoryFiles},
     revision::WriteMode,
     slot::{Committed, Slot},
     update_base::UpdateBase,
-    valid_counts::UnknownGaps,
     verify::{Problem, ProblemKind, SubShuffleReport, UnfinishedUpdate, VerifyReport},
 };
 use crate::{ConditionalWrites, Location};

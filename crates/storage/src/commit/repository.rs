@@ -46,7 +46,7 @@ pub(super) const FOLDERS: [&str; 5] =
 /// Icechunk may put its settings beside the head.
 const SETTINGS: &str = "config.yaml";
 /// The prefix under which a job publishes its metadata and coordinates.
-const OUTLINE: &str = "__gridshift/outline/";
+pub(super) const OUTLINE: &str = "__gridshift/outline/";
 /// The low bits of a chunk's writer are random. The others are the same for all of a slot, so that one
 /// listing of a bucket shows a thousand of its chunks.
 pub(super) const RANDOM_WRITER_BITS: u32 = 44;

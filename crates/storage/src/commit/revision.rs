@@ -75,6 +75,8 @@ pub(super) struct History {
     pub incoming: Option<Revision>,
     /// All revisions after 0 that have records, in order.
     pub recorded: Vec<Revision>,
+    /// Whether the last of those was refused, because it would lose values.
+    pub is_last_refused: bool,
 }
 
 impl History {
@@ -193,7 +195,10 @@ impl Destination {
         let current = having(layout::installed).pop_last().unwrap_or(Revision::first(id));
         let has_next = having(layout::next).contains(&current);
         let incoming = if has_next { self.successor(current).await? } else { None };
-        Ok(History { current, incoming, recorded: Vec::from_iter(having(Revision::folder)) })
+        let recorded = Vec::from_iter(having(Revision::folder));
+        let is_last_refused =
+            recorded.last().is_some_and(|last| having(layout::refused).contains(last));
+        Ok(History { current, incoming, recorded, is_last_refused })
     }
 
     /// The revision that has been committed in the place of `revision`.

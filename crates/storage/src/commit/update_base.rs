@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    BOOKKEEPING, Destination, MetadataFormat, Staged, UnknownGaps,
+    BOOKKEEPING, Destination, MetadataFormat, Staged,
     client::{CONCURRENT_COMMIT_REQUESTS, each, listing::ListedChild},
     ownership::{Documents, Expected, Found},
     records::layout::{self, Revision},
@@ -41,18 +41,15 @@ pub struct UpdateBase {
 pub struct CheckedBase {
     provenance: u64,
     documents: BTreeMap<String, u64>,
-    #[serde(default)]
-    gaps: Option<UnknownGaps>,
 }
 
 impl UpdateBase {
-    /// What tells at an update's commit whether the result is still this one, and had any `gaps` too.
-    pub fn checked(&self, gaps: Option<UnknownGaps>) -> CheckedBase {
+    /// What tells at an update's commit whether the result is still this one.
+    pub fn checked(&self) -> CheckedBase {
         let documents = self.documents.iter().map(|(key, bytes)| (key.clone(), xxh3_64(bytes)));
         CheckedBase {
             provenance: xxh3_64(self.provenance.as_bytes()),
             documents: documents.collect(),
-            gaps,
         }
     }
 }
@@ -75,10 +72,6 @@ impl Destination {
         let of_base = provenance(update.base).await?;
         if of_base != checked.provenance && of_base != provenance(revision.number).await? {
             return Err(changed());
-        }
-        if let Some(gaps) = &checked.gaps {
-            let base = Revision { number: update.base, ..revision };
-            self.check_gaps_are_old(revision, base, gaps).await?;
         }
         // A repository merges what others have added as it commits.
         if self.repository().is_some() {

@@ -95,6 +95,7 @@ pub async fn stage(
         write_id: writer,
         hashed_with: Vec::new(),
         may_have_filled: false,
+        absent_elements: None,
         versions: VersionDigest::of(
             &[Version::ABSENT, Version(u64::MAX)],
             gridshift_storage::RecentSince::NEVER,

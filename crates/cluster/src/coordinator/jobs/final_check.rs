@@ -1,7 +1,8 @@
 //! The last look at a job's source, once every sub-shuffle has committed (journal 343).
 //!
 //! **Invariant.** A job ends as `committed` only if all its inputs still have the versions that were
-//! read, at a time after its last commit and after the last request that joined it.
+//! read, at a time after its last commit and after the last request that joined it. An update must also
+//! [lose nothing](super::losses).
 
 use std::{
     sync::{
@@ -11,11 +12,11 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use gridshift_failure::{Failure, FailureKind};
 use gridshift_runtime::Rpc;
-use gridshift_scheduler::{EndReason, Job, JobRecord};
-use gridshift_shuffle::{Outcome, Recheck, WorkerContext};
+use gridshift_scheduler::{EndReason, Job};
+use gridshift_shuffle::{Outcome, Question, Recheck, Recount, WorkerContext};
 use gridshift_storage::{Claim, ManifestSummary, RecentSince};
 use tokio::time::{Instant, sleep};
 
@@ -23,11 +24,11 @@ use super::Planner;
 use crate::{JobState, coordinator::context::CoordinatorContext};
 
 /// How many sub-shuffles of one job have their inputs looked up at once.
-const CONCURRENT_CHECKS: usize = 4;
+pub(super) const CONCURRENT_CHECKS: usize = 4;
 /// How often one sub-shuffle's check is tried at least. The next node makes each try, since any one may be sick.
 const MIN_TRIES: usize = 3;
 /// A store that fails at once is tried for this long, so that a short outage fails no complete job.
-const OUTAGE_PATIENCE: Duration = Duration::from_secs(45);
+pub(super) const OUTAGE_PATIENCE: Duration = Duration::from_secs(45);
 /// After this time a second node makes the same check, since the first may get no answer from the source.
 const HEDGE_DELAY: Duration = Duration::from_secs(10);
 /// The deadline of a check that another node makes.
@@ -44,6 +45,20 @@ pub(crate) struct FinalCheck {
 impl FinalCheck {
     /// Says why `job` fails after all, though it has committed all these `manifests`.
     pub async fn run(&self, job: &Job, manifests: &[ManifestSummary]) -> Result<(), EndReason> {
+        let loss = Box::pin(self.loss(job, manifests)).await;
+        // A source that has changed meanwhile explains whatever the comparison has found.
+        self.check_versions(job, manifests).await.map_err(EndReason::failed)?;
+        match loss.map_err(EndReason::failed)? {
+            Some(loss) => Err(EndReason::failed(self.refuse(job, &loss).await)),
+            None => Ok(()),
+        }
+    }
+
+    async fn check_versions(
+        &self,
+        job: &Job,
+        manifests: &[ManifestSummary],
+    ) -> Result<(), Failure> {
         let was_cancelled = job.end_reason().is_some_and(|end| end.state != JobState::Committed);
         // An update that has kept every manifest has done nothing but this check.
         let is_update = job.record().claim.is_some_and(Claim::is_update);
@@ -52,35 +67,33 @@ impl FinalCheck {
         if is_checked && !was_cancelled && !job.record().subscribers.has_joined() {
             return Ok(());
         }
-        // If the inputs are still as they were read after the survey, it has seen what the job has.
-        let surveyed = Box::pin(self.planner.survey_absences(&self.context, job)).await;
         let turn = AtomicUsize::default();
-        let check = |number: usize| self.check(job, &manifests[number], &turn);
-        let checks = stream::iter(0..manifests.len()).map(check);
-        checks.buffered(CONCURRENT_CHECKS).try_collect::<()>().await.map_err(EndReason::failed)?;
-        let JobRecord { submission, claim, .. } = job.record();
-        if let Some((surveyed, claim)) = surveyed.map_err(EndReason::failed)?.zip(*claim)
-            && let Ok(dest) = self.context.destination(&submission.dest)
-        {
-            let corrected = |planned: &str| gridshift_formats::with_elements_of(planned, &surveyed);
-            // An outage of DEST shows in the next step, which outlasts it.
-            Box::pin(dest.correct_provenance(claim, corrected)).await.ok();
-        }
-        Ok(())
+        let check = |number: usize| {
+            let manifest = &manifests[number];
+            self.check(
+                job,
+                manifest.sub_shuffle,
+                Question::IsUnchanged(manifest.clone().into()),
+                &turn,
+            )
+            .map_ok(drop)
+        };
+        stream::iter(0..manifests.len()).map(check).buffered(CONCURRENT_CHECKS).try_collect().await
     }
 
-    /// Checks one sub-shuffle. `turn` counts the nodes that have given up on the job's checks.
-    async fn check(
+    /// Asks a `question` about the sub-shuffle `index`. `turn` counts the nodes that have given up on the job's checks.
+    pub(super) async fn check(
         &self,
         job: &Job,
-        manifest: &ManifestSummary,
+        index: u64,
+        question: Question,
         turn: &AtomicUsize,
-    ) -> Result<(), Failure> {
-        let (plan, index) = (job.plan().clone(), manifest.sub_shuffle);
+    ) -> Result<Recount, Failure> {
+        let plan = job.plan().clone();
         let recheck = Recheck {
             job: job.id().0,
             task: self.context.scope.blocking(move || plan.task_at(index)).await,
-            manifest: manifest.clone(),
+            question,
             recent_since: RecentSince::ago(self.settle_time),
         };
         let (mut tries, began) = (0, Instant::now());
@@ -90,13 +103,13 @@ impl FinalCheck {
             let answer = tokio::select! {
                 biased;
                 answer = self.ask(job, node, &recheck) => answer,
-                true = Box::pin(self.passes_when_hedged(job, node + 1, &recheck)) => {
+                Some(counted) = Box::pin(self.hedge(job, node + 1, &recheck)) => {
                     turn.fetch_max(node + 1, Relaxed);
-                    Ok(())
+                    Ok(counted)
                 }
             };
             match answer {
-                Ok(()) => return Ok(()),
+                Ok(counted) => return Ok(counted),
                 Err(Outcome::Resigned(_) | Outcome::Denied(_)) if tries < MIN_TRIES => {}
                 Err(Outcome::Resigned(_)) if began.elapsed() < OUTAGE_PATIENCE => {}
                 Err(Outcome::Failed(why) | Outcome::Resigned(why) | Outcome::Denied(why)) => {
@@ -111,20 +124,20 @@ impl FinalCheck {
         }
     }
 
-    /// A hedged request: after a delay, whether the check passes on the node whose `turn` comes next, if there
-    /// is a second node.
-    async fn passes_when_hedged(&self, job: &Job, turn: usize, recheck: &Recheck) -> bool {
+    /// A hedged request: after a delay, the answer of the node whose `turn` comes next, if there is a second
+    /// node and the check passes there.
+    async fn hedge(&self, job: &Job, turn: usize, recheck: &Recheck) -> Option<Recount> {
         sleep(HEDGE_DELAY).await;
         let has_others = self
             .context
             .scheduler
             .read(|scheduler| scheduler.members().peers().any(|peer| peer.id != self.worker.me.id));
-        has_others == Some(true) && self.ask(job, turn, recheck).await.is_ok()
+        if has_others? { self.ask(job, turn, recheck).await.ok() } else { None }
     }
 
     /// Has the node whose `turn` it is make the check. The first is the coordinator's own, and those
     /// that were taken off the `job` come last.
-    async fn ask(&self, job: &Job, turn: usize, recheck: &Recheck) -> Result<(), Outcome> {
+    async fn ask(&self, job: &Job, turn: usize, recheck: &Recheck) -> Result<Recount, Outcome> {
         let CoordinatorContext { scope, scheduler, .. } = &*self.context;
         let other = scheduler.read(|scheduler| {
             let me = &self.worker.me;

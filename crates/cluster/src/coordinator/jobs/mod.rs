@@ -12,6 +12,7 @@ mod final_check;
 mod finalize;
 pub(crate) mod history;
 mod input_access;
+mod losses;
 mod outage;
 mod planner;
 pub(crate) mod publication;
@@ -23,6 +24,7 @@ mod unfenced;
 mod unloaded;
 pub(crate) mod unsaved;
 mod update_estimate;
+mod valid_inputs;
 mod withdrawal;
 
 pub(crate) use self::{
@@ -32,6 +34,7 @@ pub(crate) use self::{
     final_check::FinalCheck,
     finalize::{Finalizer, OutputObserver},
     input_access::forbidden_input,
+    losses::CompareUpdate,
     outage::{OutageCheck, until_gone},
     planner::{PlanRequest, PlannedJob, Planner},
     quota::Quota,

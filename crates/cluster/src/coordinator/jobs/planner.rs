@@ -19,9 +19,9 @@ use gridshift_formats::{
     AlsoRead, Catalog, CatalogQuery, ChunkLookups, Error as FormatError, InputSearch,
     PlannedResult, SourceError, open_catalog, request_hash, result_metadata,
 };
-use gridshift_plan::{AbsentChunks, LogicalPlan, PhysicalPlan};
+use gridshift_plan::{LogicalPlan, PhysicalPlan};
 use gridshift_runtime::{Host, Rpc, Sandbox, SandboxCall, SandboxError, subprocess::TimedOut};
-use gridshift_scheduler::{Job, JobPlan, JobRecord};
+use gridshift_scheduler::JobPlan;
 use gridshift_storage::{
     Location, ReadAccess, Requester, ResultMetadata, StoreProvider, WithoutPrivateResults,
     WriteMode,
@@ -34,7 +34,7 @@ use super::{
     update_estimate::{plan_update, recipes},
 };
 use crate::{
-    Caller, Error, JobId, NodeOptions, Policy, Submission, coordinator::context::CoordinatorContext,
+    Caller, Error, JobId, NodeOptions, Submission, coordinator::context::CoordinatorContext,
 };
 
 /// How often the planner waits for memory before a job is turned away. A fault may use up one wait,
@@ -52,6 +52,7 @@ pub(crate) struct PlanRequest {
     pub dest: Location,
     pub request: LogicalPlan,
     pub mode: WriteMode,
+    pub allows_loss: bool,
     /// For an update, the hash of the request whose result DEST holds.
     pub current_hash: Option<u128>,
     pub quota: Quota,
@@ -71,8 +72,6 @@ pub(crate) struct PlanRequest {
     pub lookups: ChunkLookups,
     /// How long a file must have been at rest before its index is cached.
     pub settle_time: Duration,
-    /// The encoded physical plan of a job that has run. Only its provenance is then made anew.
-    pub finished: Option<Bytes>,
 }
 
 /// What planning returns: all that the coordinator needs to know of the source.
@@ -165,21 +164,9 @@ impl Planner {
         &self,
         context: &CoordinatorContext,
         job: JobId,
-        asker: (&Caller, ReadAccess, Option<Requester>),
-        submission: &Submission,
-        replaced: &[Location],
-    ) -> Result<PlannedJob, Error> {
-        self.call(context, job, asker, submission, (replaced, None)).await
-    }
-
-    /// Like [`Self::plan`], perhaps for a job that has [`finished`](PlanRequest::finished).
-    async fn call(
-        &self,
-        context: &CoordinatorContext,
-        job: JobId,
         (caller, access, requester): (&Caller, ReadAccess, Option<Requester>),
         submission: &Submission,
-        (replaced, finished): (&[Location], Option<Bytes>),
+        replaced: &[Location],
     ) -> Result<PlannedJob, Error> {
         let Submission { source, request, .. } = submission;
         let quota = self.quota.share_of(caller);
@@ -198,6 +185,7 @@ impl Planner {
             dest: submission.dest.clone(),
             request,
             mode: submission.mode,
+            allows_loss: submission.allows_loss,
             current_hash,
             quota,
             access,
@@ -208,7 +196,6 @@ impl Planner {
             compared: 0,
             lookups: ChunkLookups::default(),
             settle_time: self.settle_time,
-            finished,
         };
         let has_store = host.stores().store_id(source).is_some();
         let is_waiting = || has_store && self.sandbox.is_contended();
@@ -239,46 +226,6 @@ impl Planner {
                     ),
                 ))
             }
-        }
-    }
-
-    /// The provenance of the complete `job` with the chunks that are absent now, if it has filled any. Some may have
-    /// come or been lost since it was planned (journals 3407, 3410). An update fails if its base has read a lost one.
-    pub async fn survey_absences(
-        &self,
-        context: &CoordinatorContext,
-        job: &Job,
-    ) -> Result<Option<String>, Failure> {
-        let JobRecord { submission, user, claim, .. } = job.record();
-        let physical = &job.plan().physical;
-        let fills = physical.stages().iter().any(|stage| {
-            stage.pipeline.leaves().iter().any(|input| input.absent_chunks == AbsentChunks::Fill)
-        });
-        let Some(claim) = claim.filter(|_| fills) else { return Ok(None) };
-        let has_base = submission.mode == WriteMode::Update && claim.is_update();
-        let mode = if has_base { WriteMode::Update } else { WriteMode::Resume };
-        let submission = &Submission { mode, ..submission.clone() };
-        let finished = postcard::to_stdvec(physical).expect("plans are plain data").into();
-        let (host, store) = (context.scope.host(), &context.store);
-        // The tables of references that the job's own id names must stay as they are.
-        let id = JobId(host.random());
-        let planning = async {
-            let mut asker = (Caller::Operator, ReadAccess::Anywhere);
-            if submission.source.is_confined() {
-                asker.0 = Caller::User(user.clone());
-                let policy = Policy::load(&*store.objects, &store.location).await?;
-                asker.1 = policy.read_access(&asker.0, host.stores()).await?;
-            }
-            let asker = (&asker.0, asker.1, None);
-            self.call(context, id, asker, submission, (&[], Some(finished))).await
-        };
-        let outcome = planning.await;
-        reference_tables::discard(context, id).await;
-        match outcome {
-            Ok(planned) => Ok(Some(planned.metadata.provenance)),
-            Err(error) if has_base => Err(Failure::from(&error)),
-            // A job that replaces nothing does not fail for its record, which then stays as it was planned.
-            Err(_) => Ok(None),
         }
     }
 
@@ -332,28 +279,9 @@ impl PlanRequest {
         // The coordinator says better why a result cannot be updated from itself.
         let updates = self.mode == WriteMode::Update && self.dest != self.source;
         let dest = updates.then(|| stores.destination(&self.dest)).transpose()?;
-        let planned = PlannedResult { catalog, request, plan, access, tables };
+        let planned =
+            PlannedResult { catalog, request, plan, access, tables, allows_loss: self.allows_loss };
         Ok(planned.record_provenance(stores, metadata, dest.as_ref(), lookups.clone()).await?)
-    }
-
-    /// The provenance of the `finished` plan, which holds after an append even if its request does not.
-    async fn survey(
-        &self,
-        stores: &dyn StoreProvider,
-        query: CatalogQuery,
-        finished: &[u8],
-    ) -> Result<Planning, Error> {
-        let query = CatalogQuery { pinning_plan: None, ..query };
-        let catalog = open_catalog(stores, &self.source, &query).await?;
-        let plan = postcard::from_bytes(finished).expect("this program has encoded it");
-        let mut metadata = ResultMetadata::default();
-        if let Some(lookups) =
-            self.record_provenance(stores, &*catalog, &plan, &mut metadata).await?
-        {
-            return Ok(Planning::LookedUp(lookups));
-        }
-        let planned = PlannedJob { plan: Bytes::new(), metadata, request_hash: 0, also_read: None };
-        Ok(Planning::Done(planned.into()))
     }
 
     /// Runs in the subprocess.
@@ -365,9 +293,6 @@ impl PlanRequest {
             settle_time: *settle_time,
             ..request.into()
         };
-        if let Some(finished) = &self.finished {
-            return Box::pin(self.survey(stores, query, finished)).await;
-        }
         let catalog = open_catalog(stores, source, &query).await?;
         let plan = match self.mode {
             WriteMode::Update => {

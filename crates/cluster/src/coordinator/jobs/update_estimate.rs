@@ -56,8 +56,14 @@ pub async fn estimate_update(
     let result = &stores.destination(dest)?;
     let plan = plan_update(&*catalog, source, request, result.request_hash().await?, stores)?;
     let access = &ReadAccess::Anywhere;
-    let planned =
-        PlannedResult { catalog: &*catalog, request, plan: &plan.physical, access, tables };
+    let planned = PlannedResult {
+        catalog: &*catalog,
+        request,
+        plan: &plan.physical,
+        access,
+        tables,
+        allows_loss: false,
+    };
     let (metadata, mut lookups) = (&mut ResultMetadata::default(), Some(ChunkLookups::default()));
     while let Some(known) = lookups {
         lookups =

@@ -19,11 +19,14 @@ mod fuzz;
 mod metadata;
 mod migrated;
 mod old_result;
+mod placed_array;
 mod region;
 
 pub(crate) use self::{
     catalog::ZarrCatalog,
     chunk_values::{ChunkDecoder, ChunkValues},
     chunks::ZarrChunks,
+    placed_array::PlacedArray,
+    region::Place,
 };
 pub use self::{descriptor::ZarrArray, extended_files::extended_files};

@@ -1,9 +1,12 @@
 //! Reading a region of an array through zarrs, as planning does for coordinates (journal 2400).
 //!
-//! **Invariant.** zarrs takes a chunk that it does not find for the fill value. So a read reports each
+//! **Invariant.** zarrs takes a chunk that it does not find for the fill value. So [`read_region`] reports each
 //! such chunk, and fails unless the lookup of versions did not find that chunk either.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -32,6 +35,9 @@ const MAX_SURPLUS_BYTES: u64 = 16 << 20;
 /// An array's metadata, as zarrs understands it. It has no store, so only [`read_region`] reads it.
 pub(crate) type LabelArray = Array<()>;
 
+/// Where the file of a chunk lies: a store, and a key there.
+pub(crate) type Place = (ObjectReader, String);
+
 /// What was read of a region.
 pub(super) struct RegionValues {
     pub values: ArrayBytes<'static>,
@@ -56,11 +62,29 @@ pub(super) async fn read_region(
         .filter(|(_, version)| **version == Version::ABSENT)
         .map(|(chunk, _)| chunk.to_vec())
         .collect();
-    let store = Arc::new(ChunkStore {
-        objects: objects.clone(),
-        absent: absent.iter().map(|chunk| key(chunk)).collect(),
-        last_error: Mutex::default(),
-    });
+    let files = ChunkFiles::AtKeys { absent: absent.iter().map(|chunk| key(chunk)).collect() };
+    let values = read_from(objects, array, region, files).await?;
+    Ok(RegionValues { values, versions, absent })
+}
+
+/// Reads `region` of `array` from the `places` of its chunks, by their keys. Any other chunk is absent.
+pub(super) async fn read_placed(
+    objects: &ObjectReader,
+    array: &LabelArray,
+    region: &Region,
+    places: BTreeMap<String, Place>,
+) -> Result<ArrayBytes<'static>> {
+    read_from(objects, array, region, ChunkFiles::Placed(places)).await
+}
+
+async fn read_from(
+    objects: &ObjectReader,
+    array: &LabelArray,
+    region: &Region,
+    files: ChunkFiles,
+) -> Result<ArrayBytes<'static>> {
+    let store =
+        Arc::new(ChunkStore { objects: objects.clone(), files, last_error: Mutex::default() });
     let decoding = async {
         let values = decode(&array.with_storage(Arc::clone(&store)), region).await;
         values.map_err(|error| match (&error, store.last_error.lock().take()) {
@@ -68,14 +92,13 @@ pub(super) async fn read_region(
                 ArrayError::StorageError(_) | ArrayError::CodecError(CodecError::StorageError(_)),
                 Some(cause),
             ) => cause.into(),
-            _ => failed(error),
+            _ => unreadable(objects, array, &error),
         })
     };
     // zarrs panics on some damaged chunks, such as a string whose length passes the end.
     let doing = || format!("reading the coordinate {}", objects.address(array.path().as_str()));
     let values = panics::as_error(decoding, doing).await;
-    let values = values.inspect_err(|_| claim_decoding_memory(array, region))?;
-    Ok(RegionValues { values, versions, absent })
+    values.inspect_err(|_| claim_decoding_memory(array, region))
 }
 
 /// The error of an `array` whose stored bytes zarrs cannot decode.
@@ -125,11 +148,18 @@ pub(super) fn chunks_of<Store>(
     Ok(Region(stored.to_ranges()))
 }
 
+/// Where one read finds its chunks.
+enum ChunkFiles {
+    /// At their keys. The lookup of versions did not find the `absent` ones.
+    AtKeys { absent: BTreeSet<String> },
+    /// At these places, if they are there.
+    Placed(BTreeMap<String, Place>),
+}
+
 /// The store of one read.
 struct ChunkStore {
     objects: ObjectReader,
-    /// The keys of the chunks that the lookup of versions did not find.
-    absent: BTreeSet<String>,
+    files: ChunkFiles,
     /// zarrs keeps only the text of an error.
     last_error: Mutex<Option<StoreError>>,
 }
@@ -141,19 +171,28 @@ impl ChunkStore {
         key: &StoreKey,
         span: ByteSpan,
     ) -> Result<Option<(Bytes, u64)>, StorageError> {
-        let (objects, key) = (self.objects.clone(), key.as_str().to_owned());
-        let is_absent = self.absent.contains(&key);
+        let ((objects, key), is_absent) = match &self.files {
+            ChunkFiles::AtKeys { absent } => (
+                (self.objects.clone(), key.as_str().to_owned()),
+                Some(absent.contains(key.as_str())),
+            ),
+            ChunkFiles::Placed(places) => match places.get(key.as_str()) {
+                Some(place) => (place.clone(), None),
+                None => return Ok(None),
+            },
+        };
+        let is_remote = objects.are_remote();
         let read = async move {
             match objects.get(&key, span).await? {
-                None if is_absent => Ok(None),
-                Some(body) if !is_absent => {
+                None if is_absent != Some(false) => Ok(None),
+                Some(body) if is_absent != Some(true) => {
                     let size = body.object_bytes;
                     Ok(Some((body.read().await?.into(), size)))
                 }
                 _ => Err(StoreError::Changing(objects.address(&key))),
             }
         };
-        let outcome = if self.objects.are_remote() {
+        let outcome = if is_remote {
             read.await
         } else {
             let read = panics::spawn_blocking(move || futures::executor::block_on(read));

@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    envelope,
     expected_object::ExpectedObject,
     layout::{self, Revision},
 };
@@ -97,28 +96,6 @@ impl Destination {
         let key = layout::contents(Revision::of(claim));
         let record = self.client.read(&key, claim.max_contents_bytes).await?;
         record.map(|record| self.client.decode(&key, &record)).transpose()
-    }
-
-    /// Replaces the provenance of the complete result of `claim` by what `correct` makes of it, if anything.
-    pub async fn correct_provenance(
-        &self,
-        claim: Claim,
-        correct: impl FnOnce(&str) -> Option<String>,
-    ) -> Result<()> {
-        let (revision, _room) =
-            (Revision::of(claim), self.closing.reserve(4 * claim.max_contents_bytes).await);
-        let key = layout::contents(revision);
-        let Some(record) = self.client.read(&key, claim.max_contents_bytes).await? else {
-            return Ok(());
-        };
-        let contents: ResultContents = self.client.decode(&key, &record)?;
-        let Some(provenance) = correct(&contents.provenance) else { return Ok(()) };
-        let record = envelope::encode(&ResultContents { provenance, ..contents });
-        if record.len() as u64 > claim.max_contents_bytes {
-            return Ok(());
-        }
-        self.check_revision(revision).await?;
-        self.client.write(&key, record).await
     }
 
     /// A document or a chunk of a coordinate that is gone from the complete result of `claim`.

@@ -25,6 +25,7 @@
 //!                revisions/2/masks          the writer of the markers that hide its base's files
 //!                revisions/0.next           the revision that has been committed in the place of revision 0
 //!                revisions/2.published      all files of revision 2 are at their keys
+//!                revisions/2.refused        revision 2 is complete, and would lose values
 //!                kept/NUMBER                changed files that the result's deletion has kept
 //! __gridshift/new-ID/WRITER.KEY.0           in a bucket, an overwrite's file on its way to its key
 //! __gridshift/guard/BATCH                   in a bucket, keys at which a stalled write may still arrive
@@ -55,7 +56,7 @@ pub(crate) const TRASH_PREFIX: &str = "trash-";
 pub fn is_bookkeeping(key: &std::path::Path) -> bool {
     const WORDS: &str = "checked checkpoints checksums claim closed contents copy create delete edit earlier \
                          generations guard index intent json kept masks markers new next outline pass pending probe \
-                         published readers renamed repeated revisions slots staged staging trash update upload \
+                         published readers refused renamed repeated revisions slots staged staging trash update upload \
                          withheld zarr";
     let is_own = |word: &str| {
         u64::from_str_radix(word, 16).is_ok() || WORDS.split(' ').any(|own| own == word)
@@ -196,6 +197,10 @@ pub(crate) fn next(revision: Revision) -> Path {
 
 pub(crate) fn installed(revision: Revision) -> Path {
     revisions(revision.claim).join(format!("{}.published", revision.number))
+}
+
+pub(crate) fn refused(revision: Revision) -> Path {
+    revisions(revision.claim).join(format!("{}.refused", revision.number))
 }
 
 /// An empty file, which says that `revision` was made by an edit.

@@ -37,6 +37,9 @@ pub struct Manifest {
     /// Whether absent input chunks, if there were any, were read as the fill value.
     #[serde(default)]
     pub may_have_filled: bool,
+    /// The elements of the input chunks that were absent. It is recorded where those may have been counted as valid.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub absent_elements: Option<u64>,
     /// A hash of all that decides the files and their keys, but for the inputs' versions. An update keeps
     /// the manifest for the sub-shuffle with the same recipe, and keeps none that lacks one.
     #[serde(default)]
@@ -91,6 +94,7 @@ impl Manifest {
             versions,
             hashed_with: self.hashed_with.clone(),
             may_have_filled,
+            absent_elements: self.absent_elements.unwrap_or(0),
             valid_by_period: self.valid_by_period.clone(),
         }
     }
@@ -117,6 +121,8 @@ pub struct ManifestSummary {
     pub hashed_with: Vec<CacheKey>,
     /// Whether absent input chunks, if there were any, were read as the fill value.
     pub may_have_filled: bool,
+    /// See [`Manifest::absent_elements`]. 0 if they were not recorded.
+    pub absent_elements: u64,
 }
 
 /// The number of input elements, counted at each step of a sub-shuffle.

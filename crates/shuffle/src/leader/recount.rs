@@ -1,0 +1,138 @@
+//! Counting the valid and the absent input elements of a sub-shuffle, for an update to compare (journal 3801).
+
+use std::ops::{Add, Sub};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use gridshift_failure::{Failure, FailureKind};
+use gridshift_grid::{Dtype, Region};
+use gridshift_plan::AbsentChunks;
+use gridshift_reduce::unpack;
+use gridshift_storage::{Manifest, ManifestSummary};
+use serde::{Deserialize, Serialize};
+
+use super::{Inputs, Outcome, inputs::CONCURRENT_PROBES};
+use crate::{Task, appends::runs_of};
+
+/// How many elements are decoded at once.
+const STEP: usize = 1024;
+
+/// The numbers of some input elements.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recount {
+    /// The elements that are not missing or NaN.
+    pub valid: u64,
+    /// The elements of absent chunks.
+    pub absent: u64,
+}
+
+impl Recount {
+    /// What `manifest` has recorded.
+    pub fn of(manifest: &ManifestSummary) -> Self {
+        Self { valid: manifest.counts.valid, absent: manifest.absent_elements }
+    }
+}
+
+/// Saturates, since a forged manifest can hold any number.
+impl Add for Recount {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            valid: self.valid.saturating_add(other.valid),
+            absent: self.absent.saturating_add(other.absent),
+        }
+    }
+}
+
+impl Sub for Recount {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        Self {
+            valid: self.valid.saturating_sub(other.valid),
+            absent: self.absent.saturating_sub(other.absent),
+        }
+    }
+}
+
+impl Inputs<'_> {
+    /// Records the task's absent elements in its `manifest`, unless the count of valid ones shows them.
+    pub(super) async fn with_absences(&self, manifest: Manifest) -> Result<Manifest, Outcome> {
+        let Task { sub_shuffle, .. } = self.task;
+        let absent_elements =
+            self.absent_elements(&sub_shuffle.region(), 0..sub_shuffle.inputs()).await?;
+        Ok(Manifest { absent_elements, ..manifest })
+    }
+
+    /// The elements of `region` in those `inputs` that lack a chunk. `None` if all those count as missing.
+    async fn absent_elements(
+        &self,
+        region: &Region,
+        inputs: impl Iterator<Item = u32>,
+    ) -> Result<Option<u64>, Outcome> {
+        if !self.task.pipeline.may_hide_absent_chunks() {
+            return Ok(None);
+        }
+        let sources = &self.worker.sources;
+        let strict = &self
+            .task
+            .open(|array, _| sources.source(array, AbsentChunks::Error, self.recent_since))?;
+        let absent_in = |number| async move {
+            let elements = self
+                .task
+                .sub_shuffle
+                .input(number)
+                .region
+                .intersect(region)
+                .map_or(0, |own| own.elements());
+            match self.probe(strict.clone(), number).await {
+                Err(error) if Failure::from(&error).kind == FailureKind::MissingInput => {
+                    Ok(elements)
+                }
+                probed => probed.map(|()| 0),
+            }
+        };
+        let each = stream::iter(inputs).map(absent_in).buffered(CONCURRENT_PROBES);
+        Ok(Some(each.try_fold(0, |sum, more| async move { Ok(sum + more) }).await?))
+    }
+
+    /// Reads `inputs`, and counts their elements in `region`.
+    pub(super) async fn recount(
+        &self,
+        region: &Region,
+        inputs: &[u32],
+    ) -> Result<Recount, Outcome> {
+        let absent = self.absent_elements(region, inputs.iter().copied()).await?.unwrap_or(0);
+        let mut sum = Recount { valid: 0, absent };
+        for &number in inputs {
+            let stored = self.task.sub_shuffle.input(number).region;
+            let Some(used) = stored.intersect(region) else { continue };
+            let count =
+                move |task: &Task, decoded: &[u8]| count_valid(task, decoded, (&stored, &used));
+            sum.valid += self.read_again(number, count).await?.0;
+        }
+        Ok(sum)
+    }
+}
+
+/// Counts the elements in the `used` part of a `decoded` input at which all arguments of the task's program are valid.
+fn count_valid(task: &Task, decoded: &[u8], (stored, used): (&Region, &Region)) -> u64 {
+    let (encoding, arguments) = (task.pipeline.encoding(), task.pipeline.program.arguments());
+    let (width, mut valid, mut values) = (encoding.dtype.bytes(), 0, [0.0_f64; STEP]);
+    for run in runs_of(stored, used) {
+        for start in run.clone().step_by(STEP) {
+            let len = STEP.min(run.end - start);
+            let (values, are_valid) = (&mut values[..len], &mut [true; STEP][..len]);
+            for argument in decoded.chunks(stored.elements() as usize * width).take(arguments) {
+                let step = &argument[start * width..][..len * width];
+                unpack(&encoding, step, Dtype::F64, bytemuck::cast_slice_mut(values));
+                are_valid
+                    .iter_mut()
+                    .zip(&*values)
+                    .for_each(|(is_valid, value)| *is_valid &= !value.is_nan());
+            }
+            valid += are_valid.iter().filter(|is_valid| **is_valid).count() as u64;
+        }
+    }
+    valid
+}
