@@ -55,7 +55,7 @@ _REWORDINGS: list[tuple[str, str | Callable[[re.Match[str]], str]]] = [
     (r"^unexpected argument '--(\S+)' found", r"there is no option `\1`"),
     (r"'--([a-z-]+) <\w+>'", r"--\1"),
     (r"\n  As a command: .*", ""),
-    (r"(?<!\S)--time-(gaps|overlaps) allow", r'time_\1="allow" to gridshift.source'),
+    (r"(?<!\S)--time-(gaps|overlaps) (allow|recurring)", r'time_\1="\2" to gridshift.source'),
     (r"(?<!\S)--update\b", 'mode="update"'),
     (r"(?<!\S)--allow-loss\b", "allow_loss=True"),
     (r"(?<!\S)--overwrite\b", 'mode="w"'),

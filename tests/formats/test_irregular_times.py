@@ -86,9 +86,13 @@ def test_files_that_are_opened_one_by_one_are_missed_too(tmp_path):
     assert gridshift.open_mfdataset(files, **options, time_gaps="allow").sizes["time"] == 274
 
 
-def test_an_archive_of_summers_lacks_no_file(tmp_path):
-    t2m = gridshift.source(quarters(tmp_path, lambda name: name.endswith("07")))["t2m"]
-    assert (t2m.resample(time="YS").sum().compute() == 92).all()
+@pytest.mark.parametrize("suffix", ["nc", pytest.param("grib", marks=pytest.mark.recent)])
+def test_an_archive_of_summers_says_that_its_gaps_recur(tmp_path, cluster, suffix):
+    folder = quarters(tmp_path / "in", lambda name: name.endswith("07"), suffix)
+    request = (folder, tmp_path / "out", "--by=year", "--reduce=sum")
+    assert "--time-gaps recurring" in cluster.run(*request, status=2)["error"]
+    cluster.run(*request, "--time-gaps=recurring")
+    assert (gridshift.open(tmp_path / "out")["t2m"] == 92).all()
 
 
 def series(stamps, bounds=None, methods=None) -> xr.Dataset:
@@ -185,7 +189,9 @@ def test_steps_that_may_be_one_period_need_an_option(tmp_path, case):
 
 @pytest.mark.parametrize("case", SOUND)
 def test_one_series_needs_no_option(tmp_path, case):
-    check_each_step_counts(SOUND[case], gridshift.source(write_files(tmp_path, SOUND[case])))
+    time_gaps = "recurring" if case.startswith(("summers", "days of januaries")) else "error"
+    source = gridshift.source(write_files(tmp_path, SOUND[case]), time_gaps=time_gaps)
+    check_each_step_counts(SOUND[case], source)
 
 
 def test_times_that_are_rounded_by_almost_a_step_leave_no_gap(tmp_path):
@@ -364,7 +370,7 @@ def test_nested_files_that_lack_none_need_no_option(tmp_path):
     assert total(files) == total(files[::-1]) == 1095
     assert total([*files, files[3]]) == 1095 + 92
     assert total([files, files], ["member", "time"]) == 2 * 1095
-    assert total(files[2::4]) == 3 * 92
+    assert total(files[2::4], time_gaps="recurring") == 3 * 92
     assert total(files, preprocess=lambda ds: ds.isel(time=slice(-80))) == 1095 - 12 * 80
     assert total([files[0], files[5]], "case", join="outer") == 90 + 91
     for path in files[:5] + files[6:]:
@@ -383,10 +389,7 @@ def test_nested_files_that_are_no_series_need_no_option(tmp_path):
     months = [ONES.sel(time=month) for month in ("2001-01", "2001-02", "2001-04", "2001-05")]
     stations = [own.expand_dims(station=[at]) for at, own in enumerate(months)]
     assert mean(stations, "station", join="outer") == 1
-    assert mean([own.swap_dims(time="obs") for own in months], "obs") == 1
-    assert mean(months, "time", preprocess=lambda ds: ds.mean("time")) == 1
-    with pytest.raises(gridshift.RequestRefused, match='time_gaps="allow"'):
-        mean(months, "time", preprocess=lambda ds: (2 * ds["t2m"]).mean("lat").to_dataset())
+    assert mean(months, "month", preprocess=lambda ds: ds.mean("time")) == 1
 
 
 def test_a_static_first_variable_does_not_hasten_the_refusal_of_a_missing_file(tmp_path):
@@ -409,28 +412,3 @@ def test_one_scenario_does_not_fill_the_missing_file_of_another(tmp_path):
     history = quarters(tmp_path / "history", lambda stem: stem < "2002")
     with pytest.raises(gridshift.RequestRefused, match='time_gaps="allow"'):
         (totals("high", "2002-07") - totals("low", None)).compute()
-
-
-def with_auxiliary_dates(day):
-    return day.rename(time="Time").assign_coords(XTIME=lambda ds: ds["Time"]).drop_vars("Time")
-
-
-UNCHECKED = {
-    "scalar dates": (lambda day: day.isel(time=0), "time", None),
-    "renamed": (lambda day: day.rename(time="valid"), "time", lambda ds: ds.rename(valid="time")),
-    "reduced": (lambda day: day, "time", lambda ds: ds.sum("time")),
-    "members of WRF": (with_auxiliary_dates, ["member", "Time"], None),
-}
-
-
-@pytest.mark.xfail(reason="their dates are not planned by", raises=pytest.fail.Exception)
-@pytest.mark.parametrize("case", UNCHECKED)
-def test_any_nested_files_hide_no_missing_one(tmp_path, case):
-    (stored, dims, preprocess), paths = UNCHECKED[case], []
-    for day in sorted({*range(12)} - {6}):
-        paths.append(tmp_path / f"{day:02}.nc")
-        stored(ONES.isel(time=[day])).to_netcdf(paths[-1])
-    paths = paths if dims == "time" else [paths, paths]
-    options = {"combine": "nested", "concat_dim": dims, "preprocess": preprocess}
-    with pytest.raises(gridshift.RequestRefused, match='time_gaps="allow"'):
-        gridshift.open_mfdataset(paths, **options)["t2m"].sum().compute()

@@ -119,6 +119,9 @@ enum Command {
     /// Run the commands that arrive on stdin, for the Python package
     #[command(hide = true)]
     Serve,
+    /// Print the steps that are missing between some sources, for the Python package
+    #[command(hide = true)]
+    FindGaps(commands::seams::FindGapsCommand),
     /// Print which of some results a web server shows as an input, for the Python package
     #[command(hide = true)]
     FindInput(results::FindInputCommand),
@@ -194,6 +197,7 @@ fn execute(command: Command, output: Output) -> anyhow::Result<ExitState> {
         Command::Verify(verify) => verify.execute(output).await,
         Command::Delete(delete) => delete.execute(output).await,
         Command::Share(share) => share.execute(output).await,
+        Command::FindGaps(find) => find.execute(output),
         Command::FindInput(find) => find.execute(output).await,
         Command::ConsolidateAbove(above) => Ok(above.execute(output).await),
         Command::SpellUnits(spell) => Ok(spell.execute(output)),

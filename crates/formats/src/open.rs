@@ -55,7 +55,7 @@ pub async fn open_catalog(
         let literal = literal::of_labels(&labels.dim, &joined.schema().dataset)?;
         joined.add(Some(&labels.source()), Box::new(LiteralCatalog::new(&literal, location)?));
     }
-    joined.note_gaps_in_file_sets(query);
+    joined.note_gaps_at_seams(query)?;
     joined.label_times(query).await?;
     joined.read_new_indexes(query).await?;
     joined.schema().check_none_is_left_out(query)?;
@@ -154,7 +154,7 @@ async fn open_unless_set(
                     let may_lack_files = files.keys.len() > 1 && !query.allows_time_gaps();
                     let mut catalog = catalog_of(grib::open(stores, files, query).await?).await?;
                     if may_lack_files {
-                        catalog.note_file_gaps();
+                        catalog.note_file_gaps(query.allows_recurring_gaps());
                     }
                     return Ok(opened(Box::new(catalog)));
                 }

@@ -12,7 +12,7 @@ use crate::{
         LogicalPlan,
         operator::{
             Aggregate, ExtraBytes, FunctionCall, Irregularity, Map, OldResult, Operator,
-            OperatorId, Rechunk, Scan, Select, Selection, Selector, Write, WriteOutput,
+            OperatorId, Rechunk, Scan, Select, Selection, Selector, TimeGaps, Write, WriteOutput,
         },
     },
     options::{
@@ -58,7 +58,7 @@ pub struct RequestFlags {
     /// `--old-result`.
     pub old_result: OldResult,
     /// `--time-gaps`.
-    pub time_gaps: Irregularity,
+    pub time_gaps: TimeGaps,
     /// `--time-overlaps`.
     pub time_overlaps: Irregularity,
     /// How a rechunk into periods of unequal length is stored.

@@ -63,6 +63,7 @@ pub use logical::{
     LogicalPlan,
     literal::{Attached, Literal, LiteralValues, qualified_name, split_qualified_name},
     operator,
+    seams::Seams,
 };
 pub use options::{
     AbsentChunks, ArrayEncoding, BloscCompressor, Boundary, ChunkRule, ChunkSize, Coarsening,

@@ -7,7 +7,7 @@ parts' coordinates, and one element of each of their variables.
 from __future__ import annotations
 
 from collections.abc import Iterable, Mapping, Sequence
-from typing import Any
+from typing import Any, Literal
 
 import numpy as np
 import xarray as xr
@@ -26,6 +26,7 @@ from gridshift.api.reindex import (
 )
 from gridshift.api.request import Request
 from gridshift.api.schema import with_room_for_nan
+from gridshift.api.seams import Seams
 from gridshift.api.undecoded import coding_in
 from gridshift.api.units import UNITS, have_same_units, without
 from gridshift.api.user_functions import plain_attributes
@@ -38,7 +39,14 @@ _SELECTED = "..."
 """To the engine, all dimensions of which one element has been selected."""
 
 
-def concat(objs: Iterable[Any], dim: Any, *, fill_value: Any = None, **options: Any) -> Any:
+def concat(
+    objs: Iterable[Any],
+    dim: Any,
+    *,
+    fill_value: Any = None,
+    time_gaps: Literal["error", "recurring", "allow"] | None = None,
+    **options: Any,
+) -> Any:
     """Puts DataArrays, or Datasets, one after another. They are read where they are.
 
     Parameters
@@ -50,10 +58,13 @@ def concat(objs: Iterable[Any], dim: Any, *, fill_value: Any = None, **options: 
         also gives its labels.
     fill_value
         What a part gets for the labels and the variables that only others have, in place of NaN.
+    time_gaps
+        As for `source`, of the steps that are missing between the sources of the parts. By default
+        it is the strictest that those sources have.
     options
         xarray's `data_vars`, `coords`, `compat`, `join` and `combine_attrs`.
     """
-    parts = list(objs)
+    parts, trusts_selections = list(objs), options.pop("_trusts_selections", True)
     check_are_options("concat", options)
     if not all(isinstance(part, Lazy | xr.DataArray | xr.Dataset) for part in parts):
         raise RequestRefused("concat takes a list of DataArrays or of Datasets")
@@ -98,7 +109,8 @@ def concat(objs: Iterable[Any], dim: Any, *, fill_value: Any = None, **options: 
             (known.keys() & frame.coords.keys()) - {*frame.dims}
         )
         known = {**frame.coords.variables, **known}
-    joiner = _Joiner(name, lazy, templates, fill_value, options.get("compat") == "override")
+    gaps = Seams(parts, templates, name, labels).gaps(time_gaps, trusts_selections)
+    joiner = _Joiner(name, lazy, templates, fill_value, options.get("compat") == "override", gaps)
     result: Lazy
     if isinstance(corner, xr.DataArray):
         key = corner.name or next(
@@ -204,10 +216,11 @@ class _Joiner:
         templates: Sequence[Any],
         fill_value: Any,
         trusts_first: bool,
+        gaps: Sequence[Any],
     ) -> None:
         """If it `trusts_first`, a variable that is not concatenated comes from its first part."""
         self._dim, self._parts, self._templates = dim, parts, templates
-        self._fill_value, self._trusts_first = fill_value, trusts_first
+        self._fill_value, self._trusts_first, self._gaps = fill_value, trusts_first, gaps
 
     def variable(self, name: str, expected: xr.DataArray) -> Variable:
         """The variable `name`, which is empty for DataArrays. A corner of it is as `expected`."""
@@ -228,7 +241,8 @@ class _Joiner:
             )
         dtype = max((array.dtype for array in arrays), key=lambda dtype: dtype.kind == "f")
         each = [self._stretch(at, variables.get(at)) for at in range(len(self._parts))]
-        joined = with_gaps(each, self._dim, fill_values([name], self._fill_value).get(name), dtype)
+        fill_value = fill_values([name], self._fill_value).get(name)
+        joined = with_gaps(each, self._dim, fill_value, dtype, self._gaps)
         keeps_attributes = joined.node.op == "concat" and 0 in variables and variables[0].source
         joined = joined.transposed([*map(str, expected.dims)])
         attributes, is_stack = expected.attrs, any(self._dim not in own.dims for own in arrays)

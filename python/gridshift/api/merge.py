@@ -18,7 +18,6 @@ import xarray as xr
 from gridshift.api.alignment import check_have_same_units, templates_of, with_common_labels
 from gridshift.api.concat import OPTIONS, are_one_variable, check_are_options, concat
 from gridshift.api.dataset import DataArray, Dataset, Lazy, as_lazy
-from gridshift.api.file_sets import is_unlabelled_time, name_as_one_set
 from gridshift.api.source import source
 from gridshift.api.time_axis import refusal_for_times
 from gridshift.api.user_functions import plain_attributes
@@ -134,33 +133,19 @@ def open_mfdataset(
         if not paths:
             raise RequestRefused(f"no local file matches {pattern}\n  Give URLs as a list.")
 
-    files: list[Dataset] = []
-    parts: list[Any] = []
-
     def opened(paths: Any, depth: int) -> list[Any]:
         if depth > 1:
             return [opened(inner, depth - 1) for inner in _as_list(paths)]
         with ThreadPoolExecutor(_CONCURRENT_OPENS) as threads:
             own: list[Any] = [*threads.map(functools.partial(source, **options), _as_list(paths))]
-        files.extend(own)
-        own = [*map(preprocess, own)] if preprocess else own
-        parts.extend(own)
-        return own
+        return [*map(preprocess, own)] if preprocess else own
 
+    # A selection that `preprocess` makes of each file does not choose which files there are.
+    of_concat["_trusts_selections"] = False
     if combine == "by_coords":
         _check_times(paths := _as_list(paths), options)
-        opened(paths, 1)
-        name_as_one_set(files, parts, None)
-        return combine_by_coords(parts, **of_concat)
-    dims = _dims_of(concat_dim)
-    nested = opened(paths := _as_list(paths), len(dims))
-    name_as_one_set(files, parts, dims)
-    if len(dims) == 1 and is_unlabelled_time(files[0], dims[0]):
-        # Their concatenation has no dates to plan by. They may overlap, since the order is given.
-        options["time_overlaps"] = "allow"
-        if refusal := refusal_for_times(lambda: source(paths, **options).count()):
-            raise refusal
-    return combine_nested(nested, concat_dim, **of_concat)
+        return combine_by_coords(opened(paths, 1), **of_concat)
+    return combine_nested(opened(paths, len(_dims_of(concat_dim))), concat_dim, **of_concat)
 
 
 def _disagreement_of_variables(opened: Dataset) -> str | None:

@@ -245,11 +245,16 @@ class Reindexing(Relabelling):
 
 
 def with_gaps(
-    parts: Sequence[tuple[Variable | None, int]], dim: str, fill_value: Any, dtype: np.dtype
+    parts: Sequence[tuple[Variable | None, int]],
+    dim: str,
+    fill_value: Any,
+    dtype: np.dtype,
+    missing_steps: Sequence[Any] = (),
 ) -> Variable:
     """`parts` of a `dtype`, with their lengths, one after another. None is `fill_value` or NaN.
 
     The result has the type that masking the gaps would give, however long they are.
+    `missing_steps` are those between the sources of the parts, which take no room.
     """
     is_nan = fill_value is None or np.isnan(fill_value)
     # Beside any type, False keeps that type.
@@ -260,10 +265,11 @@ def with_gaps(
         if part or length
     ]
     exists = np.concatenate([np.full(length, part is not None) for part, length in parts])
+    joined = concatenated(each, dim, missing_steps)
     if is_nan or exists.all():
-        return concatenated(each, dim)
+        return joined
     mask = literal(xr.DataArray(exists, dims=dim))
-    return call("where", [mask, concatenated(each, dim), fill_value], order=[1, 0, 2])
+    return call("where", [mask, joined, fill_value], order=[1, 0, 2])
 
 
 def check_stacked_cells(arrays: Sequence[Any], excluded: Collection[str] = ()) -> None:

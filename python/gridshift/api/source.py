@@ -36,7 +36,7 @@ class _SourceOptions(TypedDict, total=False):
     valid_range: Literal["error", "apply", "ignore"]
     extra_bytes: Literal["error", "padding"]
     old_result: Literal["error", "checked"]
-    time_gaps: Literal["error", "allow"]
+    time_gaps: Literal["error", "recurring", "allow"]
     time_overlaps: Literal["error", "allow"]
     storage_options: StorageOptions
     temp_store: Location | None
@@ -54,7 +54,7 @@ def source(
     valid_range: Literal["error", "apply", "ignore"] = "error",
     extra_bytes: Literal["error", "padding"] = "error",
     old_result: Literal["error", "checked"] = "error",
-    time_gaps: Literal["error", "allow"] = "error",
+    time_gaps: Literal["error", "recurring", "allow"] = "error",
     time_overlaps: Literal["error", "allow"] = "error",
     storage_options: StorageOptions = None,
     temp_store: Location | None = None,
@@ -86,6 +86,7 @@ def source(
         the wrong answers of those versions applies to it.
     time_gaps
         Whether a computation along time is refused if steps are missing between two files.
+        "recurring" accepts the gaps that every year or day has, as in an archive of summers.
     time_overlaps
         Whether files are refused if their steps may cover the same periods, or are one series.
     storage_options
@@ -100,9 +101,10 @@ def source(
         raise RequestRefused(f'extra_bytes is "error" or "padding", not {extra_bytes!r}')
     if old_result not in ("error", "checked"):
         raise RequestRefused(f'old_result is "error" or "checked", not {old_result!r}')
-    for name, way in {"time_gaps": time_gaps, "time_overlaps": time_overlaps}.items():
-        if way not in ("error", "allow"):
-            raise RequestRefused(f'{name} is "error" or "allow", not {way!r}')
+    if time_gaps not in ("error", "recurring", "allow"):
+        raise RequestRefused(f'time_gaps is "error", "recurring" or "allow", not {time_gaps!r}')
+    if time_overlaps not in ("error", "allow"):
+        raise RequestRefused(f'time_overlaps is "error" or "allow", not {time_overlaps!r}')
     if isinstance(location, xr.Dataset | xr.DataArray):
         if old_result == "error":
             check_is_not_old(location)

@@ -200,14 +200,15 @@ class Variable:
         return replace(self, node=node, is_boolean=False)
 
 
-def concatenated(parts: Sequence[Variable], dim: str) -> Variable:
+def concatenated(parts: Sequence[Variable], dim: str, gaps: Sequence[Any] = ()) -> Variable:
     """`parts`, one after another along `dim`. One that lacks it is one element.
 
-    The result has no coordinate along `dim`, which comes first if it is new.
+    The result has no coordinate along `dim`, which comes first if it is new. `gaps` are the steps
+    that are missing between the sources of the parts.
     """
     parts = in_one_source(parts)
     dims = tuple(dict.fromkeys(name for part in parts for name in part.dims))
-    node = Node("concat", {"dim": dim}, tuple(part.node for part in parts))
+    node = Node("concat", {"dim": dim, "gaps": gaps or None}, tuple(part.node for part in parts))
     dims, is_boolean = dims if dim in dims else (dim, *dims), all(part.is_boolean for part in parts)
     return Variable(parts[0].source, node, parts[0].name, dims, is_boolean)
 

@@ -12,6 +12,7 @@ pub mod precompute;
 pub mod reductions;
 pub mod results;
 pub mod schema;
+pub mod seams;
 pub mod serve;
 pub mod snapshot;
 pub mod status;

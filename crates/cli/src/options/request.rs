@@ -13,7 +13,7 @@ use gridshift_grid::{InvalidRequest, Isel, Sel};
 use gridshift_plan::{
     AbsentChunks, ArrayEncoding, ChunkRule, Codec, Formula, Grouping, Layout, LogicalPlan,
     RequestFlags, ValidRange, ZarrFormat,
-    operator::{ExtraBytes, Irregularity, OldResult},
+    operator::{ExtraBytes, Irregularity, OldResult, TimeGaps},
 };
 use gridshift_reduce::{MinCount, QuantileMethod, Reduction, ReductionSpec};
 use gridshift_storage::Location;
@@ -132,9 +132,10 @@ struct FlagArgs {
     /// docs/wrong-answers.md
     #[arg(long, value_name = "error|checked", default_value_t)]
     old_result: OldResult,
-    /// Whether a computation along time is refused if steps are missing between two files
-    #[arg(long, value_name = "error|allow", default_value_t)]
-    time_gaps: Irregularity,
+    /// Whether a computation along time is refused if steps are missing between two files. An archive of
+    /// summers has recurring gaps
+    #[arg(long, value_name = "error|recurring|allow", default_value_t)]
+    time_gaps: TimeGaps,
     /// Whether files are refused if their steps may cover the same periods, or are one series
     #[arg(long, value_name = "error|allow", default_value_t)]
     time_overlaps: Irregularity,

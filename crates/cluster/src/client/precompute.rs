@@ -2,7 +2,7 @@
 
 use gridshift_plan::{
     LogicalPlan, RequestFlags, ValidRange,
-    operator::{Irregularity, OldResult},
+    operator::{OldResult, TimeGaps},
 };
 use gridshift_reduce::Reduction;
 use gridshift_reuse::Declaration;
@@ -53,7 +53,7 @@ impl Client {
             valid_range,
             // The statistics are served only to requests that say so themselves.
             old_result: OldResult::Checked,
-            time_gaps: Irregularity::Allow,
+            time_gaps: TimeGaps::Allow,
             ..RequestFlags::default()
         };
         Ok(flags.to_plan().map_err(gridshift_formats::Error::from)?)

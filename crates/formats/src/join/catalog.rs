@@ -160,7 +160,8 @@ impl FileSetCatalog {
         let coordinates = joined.coordinates(query.includes(name), &mut warnings)?;
         let gaps: Option<Arc<[_]>> = (joined.time().filter(|_| !query.allows_time_gaps()))
             .and_then(|time| {
-                Some(joined.file_gaps(time, coordinates.get(time.coordinate)?.times()?).into())
+                let times = coordinates.get(time.coordinate)?.times()?;
+                Some(joined.file_gaps(time, times, query.allows_recurring_gaps()).into())
             });
         if query.includes(name) {
             joined.check_repeats(format, &overlaps, query).await?;

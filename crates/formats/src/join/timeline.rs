@@ -95,7 +95,12 @@ impl<'a> Joined<'a> {
     }
 
     /// The steps that are missing between two files, given the joined variable's `times`.
-    pub(super) fn file_gaps(&self, time: &JoinedAxis, times: &Times) -> Vec<FileGap> {
+    pub(super) fn file_gaps(
+        &self,
+        time: &JoinedAxis,
+        times: &Times,
+        may_recur: bool,
+    ) -> Vec<FileGap> {
         let (mut files, mut latest) = (BTreeMap::new(), 0);
         for (part, places) in time.places.iter().enumerate() {
             if time.places[latest].last() < places.first() {
@@ -105,7 +110,8 @@ impl<'a> Joined<'a> {
         }
         let dates = self.parts.iter().filter_map(|part| part.file.coordinate(time.coordinate));
         let rounding = dates.map(|dates| dates.most_rounding_nanos()).max().unwrap_or(0);
-        times.file_gaps(time.dim, files.keys().copied(), rounding, |index| {
+        let starts: Vec<_> = files.keys().copied().collect();
+        times.file_gaps(time.dim, &starts, (rounding, may_recur), |index| {
             let [earlier, later] = files[&index].map(|part| &self.parts[part].file.address);
             format!("where {earlier} ends and {later} begins")
         })

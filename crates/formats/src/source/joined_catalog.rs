@@ -6,9 +6,7 @@ use std::{
 };
 
 use async_trait::async_trait;
-use gridshift_grid::{
-    AxisChunks, FileGap, InvalidRequest, Labels, Region, SourceCoordinate, Times,
-};
+use gridshift_grid::{AxisChunks, FileGap, InvalidRequest, Region, SourceCoordinate};
 use gridshift_plan::{SCALAR_AXIS, qualified_name, split_qualified_name};
 use gridshift_storage::Location;
 
@@ -79,37 +77,22 @@ impl JoinedCatalog {
         self.sources.insert(source.map(String::from), catalog);
     }
 
-    /// Notes the steps that are missing between the sources of each of the `query`'s sets of files, as one
-    /// source does for its own files (journal 3525).
-    pub fn note_gaps_in_file_sets(&mut self, query: &CatalogQuery) {
-        let mut series = BTreeMap::<_, Vec<_>>::new();
-        for (set, source) in &query.file_sets {
-            let catalog = self.sources.get(source);
-            let catalog = catalog.filter(|_| !query.sources_with_gaps.contains(source));
-            let Some(dataset) = catalog.map(|catalog| catalog.dataset()) else { continue };
-            for (dim, labels) in &dataset.labels {
-                if let Labels::Times(times) = labels {
-                    series.entry((set, dim)).or_default().push((source.as_deref(), dataset, times));
-                }
-            }
-        }
-        for ((_, dim), files) in series {
-            let name = |at: usize| files[at].0.unwrap_or(&self.name);
-            let place =
-                |earlier, later| format!("where {} ends and {} begins", name(earlier), name(later));
-            let times: Vec<_> = files.iter().map(|(.., times)| *times).collect();
-            let gaps: Arc<[FileGap]> = Times::gaps_between(&times, dim, place).into();
-            for (source, dataset, _) in files.iter().filter(|_| !gaps.is_empty()) {
-                let along = dataset.variables.iter().filter(|(_, own)| own.dims.contains(dim));
-                for (variable, _) in along {
-                    let known =
-                        self.schema.dataset.file_gaps.entry(qualified_name(*source, variable));
-                    known
+    /// Notes the gaps at the seams of the `query`'s concatenations, as a source does those between its files.
+    pub fn note_gaps_at_seams(&mut self, query: &CatalogQuery) -> Result<()> {
+        let dataset = &mut self.schema.dataset;
+        for (concat, sources) in &query.concatenations_with_gaps {
+            let gaps = concat.gaps.iter().map(|gap| gap.along(&concat.dim));
+            let gaps: Arc<[FileGap]> = gaps.collect::<Result<_, InvalidRequest>>()?;
+            for variable in dataset.variables.keys() {
+                let source = split_qualified_name(variable).0.map(String::from);
+                if sources.contains(&source) && !query.sources_with_gaps.contains(&source) {
+                    (dataset.file_gaps.entry(variable.clone()))
                         .and_modify(|known| *known = [&known[..], &gaps[..]].concat().into())
                         .or_insert_with(|| Arc::clone(&gaps));
                 }
             }
         }
+        Ok(())
     }
 
     /// Labels each dimension of the job's own source that `query` takes for time, and whose dates are an

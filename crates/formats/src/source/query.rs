@@ -9,8 +9,8 @@ use std::{
 use gridshift_plan::{
     AbsentChunks, ChunkSize, GroupKey, Literal, LogicalPlan,
     operator::{
-        Aggregate, Change, CoordinateLabels, ExtraBytes, Irregularity, OldResult, Operator,
-        Relabel, Scan, Selector,
+        Aggregate, Change, Concat, CoordinateLabels, ExtraBytes, Irregularity, OldResult, Operator,
+        OperatorId, Relabel, Scan, Selector, TimeGaps,
     },
     pins_coordinates,
 };
@@ -48,8 +48,10 @@ pub struct CatalogQuery {
     pub padded_sources: BTreeSet<Option<String>>,
     /// The sources whose files may leave gaps in time. `None` is the job's own.
     pub sources_with_gaps: BTreeSet<Option<String>>,
-    /// The [`Scan::file_set`] of each source that has one. `None` is the job's own.
-    pub file_sets: BTreeSet<(String, Option<String>)>,
+    /// The sources whose files may leave the same gaps in every day, week, month or year.
+    pub sources_with_recurring_gaps: BTreeSet<Option<String>>,
+    /// The concatenations that lack steps at their seams, each with the sources that it reads.
+    pub concatenations_with_gaps: Vec<(Concat, BTreeSet<Option<String>>)>,
     /// The sources whose files may seem to cover the same periods. `None` is the job's own.
     pub overlapping_sources: BTreeSet<Option<String>>,
     /// The sources whose files may have differing copies of a variable. `None` is the job's own.
@@ -115,6 +117,11 @@ impl CatalogQuery {
         self.sources_with_gaps.contains(&self.source)
     }
 
+    /// Whether the source's files may leave the same gaps in every day, week, month or year.
+    pub fn allows_recurring_gaps(&self) -> bool {
+        self.sources_with_recurring_gaps.contains(&self.source)
+    }
+
     /// Whether the source's files are one series although their steps may cover the same periods.
     pub fn allows_time_overlaps(&self) -> bool {
         self.overlapping_sources.contains(&self.source)
@@ -162,8 +169,10 @@ impl From<&LogicalPlan> for CatalogQuery {
             });
             sources.collect()
         };
-        let file_sets = plan.operators().iter().filter_map(|operator| match operator {
-            Operator::Scan(scan) => Some((scan.file_set.clone()?, scan.source.clone())),
+        let with_gaps = plan.operators().iter().filter_map(|operator| match operator {
+            Operator::Concat(concat) if !concat.gaps.is_empty() => {
+                Some((concat.clone(), sources_behind(plan, &concat.inputs)))
+            }
             _ => None,
         });
         let fills = |operator: &Operator| matches!(operator, Operator::Scan(scan) if scan.absent_chunks == AbsentChunks::Fill);
@@ -197,8 +206,11 @@ impl From<&LogicalPlan> for CatalogQuery {
             source: None,
             fills_absent_chunks: plan.operators().iter().any(fills),
             padded_sources: sources_where(|scan| scan.extra_bytes == ExtraBytes::Padding),
-            sources_with_gaps: sources_where(|scan| scan.time_gaps == Irregularity::Allow),
-            file_sets: file_sets.collect(),
+            sources_with_gaps: sources_where(|scan| scan.time_gaps == TimeGaps::Allow),
+            sources_with_recurring_gaps: sources_where(|scan| {
+                scan.time_gaps == TimeGaps::Recurring
+            }),
+            concatenations_with_gaps: with_gaps.collect(),
             sources_with_differing_copies: sources_where(|scan| {
                 scan.differing_copies == Irregularity::Allow
             }),
@@ -219,6 +231,18 @@ impl From<&LogicalPlan> for CatalogQuery {
             settle_time: Duration::ZERO,
         }
     }
+}
+
+/// The sources that the operators `ids` read.
+fn sources_behind(plan: &LogicalPlan, ids: &[OperatorId]) -> BTreeSet<Option<String>> {
+    let (mut open, mut sources) = (ids.iter().copied().collect::<BTreeSet<_>>(), BTreeSet::new());
+    while let Some(id) = open.pop_last() {
+        match &plan.operators()[id] {
+            Operator::Scan(scan) => _ = sources.insert(scan.source.clone()),
+            operator => open.extend(operator.inputs()),
+        }
+    }
+    sources
 }
 
 /// The dimensions that `operator` needs to be time. See [`CatalogQuery::time_dims`].

@@ -68,12 +68,12 @@ impl VirtualCatalog {
     }
 
     /// Notes the gaps in the variables' dates, for a set of files of which any step may begin one.
-    pub fn note_file_gaps(&mut self) {
+    pub fn note_file_gaps(&mut self, may_recur: bool) {
         let dataset = &mut self.schema.dataset;
         for (dim, labels) in &dataset.labels {
             let Labels::Times(times) = labels else { continue };
             let gaps: Arc<[_]> = times
-                .file_gaps(dim, 1..times.count(), 0, |_| {
+                .file_gaps(dim, &Vec::from_iter(1..times.count()), (0, may_recur), |_| {
                     format!("in the files of {}", self.location)
                 })
                 .into();
@@ -93,7 +93,9 @@ impl VirtualCatalog {
         let place = |at: u64| {
             format!("before hour {} in the files of {}", hours[at as usize], self.location)
         };
-        let gaps: Arc<[_]> = steps.file_gaps("step", 1..steps.count(), 0, place).into();
+        let gaps: Arc<[_]> = steps
+            .file_gaps("step", &Vec::from_iter(1..steps.count()), (0, may_recur), place)
+            .into();
         for (name, variable) in &dataset.variables {
             let has = |dim| variable.dims.iter().any(|own| own == dim);
             if !gaps.is_empty() && has("step") && !has("time") {

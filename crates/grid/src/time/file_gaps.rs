@@ -1,17 +1,18 @@
-//! Finding the steps that a series lacks between two of its files (journal 2407).
+//! Finding the steps that a series lacks between two of its files (journals 2407 and 3840).
 //!
-//! A gap that the whole series has in each day, week, month or year is no missing file: an archive may
-//! hold only summers, or only the hours of daylight.
+//! An archive may hold only summers, or only the hours of daylight. Its gaps then recur in each day, week,
+//! month or year. But so do those of a download that lacks July in every year, so a recurring gap passes only
+//! if the user has said so, if a file has the same gap inside, or if it is a leap day.
 
 use std::{
-    cell::OnceCell,
+    cell::{LazyCell, OnceCell},
     collections::{BTreeMap, BTreeSet},
     ops::Range,
 };
 
 use super::{
     CalendarNanos, DAY, MICROSECOND, MINUTE, Period, RawTimes, SECOND, TimeValues, Times, day_of,
-    gaps::{MIN_GAP, NEIGHBOURS},
+    gaps::{LEAP_DAYS, MIN_GAP, NEIGHBOURS},
 };
 
 /// The step beside a gap is the median of so many distances, since an archive may change its frequency.
@@ -63,29 +64,41 @@ impl Cycle {
 
 impl Times {
     /// The gaps before those of the ascending times at which a file `starts`. `place` describes the one
-    /// before an index. A series that is mostly uneven has no step, and so no gaps. Storing each time
-    /// may have moved it by up to `rounding`.
+    /// before an index. Storing each time may have moved it by up to `rounding`. If gaps `may_recur`, those
+    /// that do are left out, and so are all of a series that is too uneven to have a step.
     pub fn file_gaps(
         &self,
         dim: &str,
-        starts: impl Iterator<Item = u64>,
-        rounding: CalendarNanos,
+        starts: &[u64],
+        (rounding, may_recur): (CalendarNanos, bool),
         place: impl Fn(u64) -> String,
     ) -> Vec<FileGap> {
-        let (phases, is_even) = (Cycle::ALL.map(|_| OnceCell::new()), OnceCell::new());
+        let phases = Cycle::ALL.map(|_| OnceCell::new());
+        let uneven_step =
+            (!starts.is_empty() && !self.is_mostly_even()).then(|| self.uneven_step(starts));
         let (mut gaps, mut earlier_start) = (Vec::new(), 0);
-        for index in starts {
+        if uneven_step.is_some() && may_recur {
+            return gaps;
+        }
+        let ends = || starts.iter().copied().chain([self.count()]);
+        let files = std::iter::once(0).chain(ends()).zip(ends());
+        let longest_file = LazyCell::new(|| {
+            files.map(|(start, end)| self.instant(end - 1) - self.instant(start)).max().unwrap_or(0)
+        });
+        for &index in starts {
             let file = std::mem::replace(&mut earlier_start, index)..index;
-            let Some(step) = self.step_beside(index) else { continue };
-            let recurs = |(cycle, phases): (Cycle, &OnceCell<BTreeSet<_>>)| {
+            let Some(step) = uneven_step.or_else(|| self.step_beside(index)) else { continue };
+            let is_meant = |(cycle, phases): (Cycle, &OnceCell<BTreeSet<_>>)| {
                 let all = || (0..self.count()).map(|at| self.phase(cycle, at)).collect();
-                self.may_recur(cycle, &file, step)
+                (may_recur
+                    || *longest_file >= cycle.lengths()[1]
+                    || self.lacks_leap_day(index, step))
+                    && self.may_recur(cycle, &file, step)
                     && self.is_never_filled(cycle, phases.get_or_init(all), index, step)
             };
             if self.distance_to(index) as f64 >= MIN_GAP * step as f64
                 && !self.is_rounded_step(index, rounding)
-                && *is_even.get_or_init(|| self.is_mostly_even())
-                && !Cycle::ALL.into_iter().zip(&phases).any(recurs)
+                && !Cycle::ALL.into_iter().zip(&phases).any(is_meant)
             {
                 gaps.push(FileGap {
                     dates: self.ends_of_gap(index, step),
@@ -98,15 +111,10 @@ impl Times {
         gaps
     }
 
-    /// The gaps between `files` with these times, which may be in any order and may overlap. `place`
-    /// describes one by the numbers of the files before and after it.
-    pub fn gaps_between(
-        files: &[&Self],
-        dim: &str,
-        place: impl Fn(usize, usize) -> String,
-    ) -> Vec<FileGap> {
-        let has_one_calendar = |first: &&&Self| files.iter().all(|own| own.has_calendar_of(first));
-        let Some(first) = files.first().filter(has_one_calendar) else { return Vec::new() };
+    /// The gaps between `files` with these times, which have one calendar, may be in any order and may
+    /// overlap. Each comes with the numbers of the files before and after it.
+    pub fn gaps_between(files: &[Self], may_recur: bool) -> Vec<(FileGap, [usize; 2])> {
+        let Some(first) = files.first() else { return Vec::new() };
         // By microsecond, the first file that has that step.
         let mut steps = BTreeMap::new();
         for (number, own) in files.iter().enumerate() {
@@ -120,12 +128,35 @@ impl Times {
         let (micros, owners): (Vec<_>, Vec<_>) = steps.into_iter().unzip();
         let (raw, epoch) =
             (TimeValues::new(RawTimes::Ints(micros)), first.start_of(Period::Year, 1970));
-        let all = Self { raw, epoch, unit: MICROSECOND, ..**first };
+        let all = Self { raw, epoch, unit: MICROSECOND, ..*first };
         let around = |index: u64| [owners[index as usize - 1], owners[index as usize]];
-        let starts = (1..all.count()).filter(|&index| around(index)[0] != around(index)[1]);
+        let starts: Vec<_> =
+            (1..all.count()).filter(|&index| around(index)[0] != around(index)[1]).collect();
         // The stored type is not known here, so floats may be single ones.
         let rounding = files.iter().map(|own| own.rounding_nanos(true)).max().unwrap_or(0);
-        all.file_gaps(dim, starts, rounding, |index| place(around(index)[0], around(index)[1]))
+        let gaps = all.file_gaps("time", &starts, (rounding, may_recur), |_| String::new());
+        gaps.into_iter()
+            .map(|gap| (around(gap.index), gap))
+            .map(|(files, gap)| (gap, files))
+            .collect()
+    }
+
+    /// What passes for a step in a series that has none: the longest distance inside a file, or among
+    /// files of one time each the shortest distance.
+    fn uneven_step(&self, starts: &[u64]) -> CalendarNanos {
+        let inside = (1..self.count()).filter(|index| starts.binary_search(index).is_err());
+        let shortest = || starts.iter().map(|&index| self.distance_to(index)).min().unwrap_or(1);
+        inside.map(|index| self.distance_to(index)).max().unwrap_or_else(shortest).max(1)
+    }
+
+    /// Whether the gap before `index` is just the day that archives of 365 days leave out of a leap year.
+    fn lacks_leap_day(&self, index: u64, step: CalendarNanos) -> bool {
+        let first = self.instant(index - 1) + step;
+        let year = self.calendar.period_of(Period::Year, day_of(first));
+        let day = (first - self.start_of(Period::Year, year)) / DAY;
+        self.distance_to(index) <= DAY + step * 3 / 2
+            && self.periods_within(Period::Year, year, Period::Day) == 366
+            && LEAP_DAYS.contains(&(day as i64))
     }
 
     fn distance_to(&self, index: u64) -> CalendarNanos {
@@ -276,16 +307,21 @@ mod tests {
     /// The missing stretches among steps of so many `hours` in 2003 to 2005, of which those are there whose
     /// labels `is_kept`. A file holds the labels that begin with the same `file_letters`.
     fn missing(hours: usize, file_letters: usize, is_kept: impl Fn(&str) -> bool) -> Vec<String> {
+        missing_unless(true, hours, file_letters, is_kept)
+    }
+
+    fn missing_unless(
+        may_recur: bool,
+        hours: usize,
+        file_letters: usize,
+        is_kept: impl Fn(&str) -> bool,
+    ) -> Vec<String> {
         let raw = RawTimes::Ints((0..1096 * 24).step_by(hours).collect());
         let all = Times::decode(raw, "hours since 2003-01-01", "standard").unwrap();
         let kept = all.take((0..all.count()).filter(|&at| is_kept(&all.label(at))));
         let file = |at| kept.label(at)[..file_letters].to_owned();
-        let gaps = kept.file_gaps(
-            "time",
-            (1..kept.count()).filter(|&at| file(at) != file(at - 1)),
-            0,
-            |_| String::new(),
-        );
+        let starts: Vec<_> = (1..kept.count()).filter(|&at| file(at) != file(at - 1)).collect();
+        let gaps = kept.file_gaps("time", &starts, (0, may_recur), |_| String::new());
         gaps.iter()
             .map(|gap| format!("{}..{}", &gap.dates.label(1)[..13], &gap.dates.label(2)[..13]))
             .collect()
@@ -312,6 +348,21 @@ mod tests {
     }
 
     #[test]
+    fn by_default_a_recurring_gap_is_one_unless_it_is_a_leap_day_or_inside_the_files_too() {
+        let gaps = |file_letters, is_kept: fn(&str) -> bool| {
+            missing_unless(false, 3, file_letters, is_kept).len()
+        };
+        let is_daylight = |label: &str| ("06"..="18").contains(&&label[11..13]);
+        assert_eq!(gaps(7, |label| &label[5..7] != "07"), 3);
+        assert_eq!(gaps(4, |label| &label[5..10] != "12-31"), 1);
+        assert_eq!(gaps(4, is_summer), 2);
+        assert_eq!(gaps(10, is_daylight), 1095);
+        assert_eq!(gaps(7, is_daylight), 0);
+        assert_eq!(gaps(7, |label| !label.contains("02-29")), 0);
+        assert_eq!(gaps(4, |label| !label.contains("2004-12-31")), 0);
+    }
+
+    #[test]
     fn a_third_of_a_month_is_missed_in_a_short_series() {
         let is_kept =
             |label: &str| label < "2003-02-11" && !("2003-01-11".."2003-01-21").contains(&label);
@@ -323,10 +374,12 @@ mod tests {
         let gaps = |hours: &[i64]| {
             let raw = RawTimes::Ints(hours.into());
             let times = Times::decode(raw, "hours since 2003-01-01", "standard").unwrap();
-            times.file_gaps("time", 1..times.count(), 0, |_| String::new()).len()
+            let starts = Vec::from_iter(1..times.count());
+            times.file_gaps("time", &starts, (0, false), |_| String::new()).len()
         };
         assert_eq!(gaps(&[0, 1, 2, 3, 4, 5, 6, 12, 18, 24, 30]), 0);
         assert_eq!(gaps(&[0, 1, 2, 3, 4, 5, 6, 8, 9, 12, 15, 18, 21]), 1);
+        assert_eq!(gaps(&[0, 1, 3, 6, 7, 11]), 3);
     }
 
     #[test]

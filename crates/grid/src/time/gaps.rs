@@ -15,7 +15,7 @@ const STRIDE_TOLERANCE: f64 = 1e-3;
 pub(super) const MIN_GAP: f64 = 1.75;
 /// The days that a series of 365 days a year leaves out of a leap year, counted from 0: 29 February,
 /// or in Daymet 31 December.
-const LEAP_DAYS: [i64; 2] = [59, 365];
+pub(super) const LEAP_DAYS: [i64; 2] = [59, 365];
 
 impl Labels {
     /// The distance to the label at `index` from the one before it. Dates give nanoseconds.

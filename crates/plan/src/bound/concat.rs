@@ -39,7 +39,7 @@ const MAX_ARRAYS: usize = 2048;
 pub(super) fn bind(
     graph: &mut Graph,
     id: OperatorId,
-    Concat { inputs: _, dim }: &Concat,
+    Concat { dim, .. }: &Concat,
     inputs: &[&[Array]],
 ) -> Result<Array, InvalidRequest> {
     check_name(id, dim)?;

@@ -49,7 +49,7 @@ const UNHASHED_FIELDS: [&str; 19] = [
     "time_gaps",
     "time_overlaps",
     "differing_copies",
-    "file_set",
+    "gaps",
     "units",
     "pinned",
     "attributes",

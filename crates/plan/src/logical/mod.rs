@@ -8,6 +8,7 @@ pub(crate) mod literal;
 mod memory;
 pub mod operator;
 mod relabel;
+pub(crate) mod seams;
 mod weights;
 
 use std::collections::BTreeSet;

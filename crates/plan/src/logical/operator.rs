@@ -14,6 +14,7 @@ pub use super::weights::{MatrixDims, SparseWeights};
 use super::{
     json_scalar::{optional_scalar, scalar, scalar_map},
     literal::Literal,
+    seams::SeamGap,
 };
 use crate::{
     KeyLabels,
@@ -109,16 +110,13 @@ pub struct Scan {
     pub old_result: OldResult,
     /// Whether steps may be combined although some are missing between two files.
     #[serde(default, with = "scalar", skip_serializing_if = "is_default")]
-    pub time_gaps: Irregularity,
+    pub time_gaps: TimeGaps,
     /// Whether files are joined although their steps may cover the same periods.
     #[serde(default, with = "scalar", skip_serializing_if = "is_default")]
     pub time_overlaps: Irregularity,
     /// Whether the files' copies of a variable without dates may differ. The earliest file's is then read.
     #[serde(default, with = "scalar", skip_serializing_if = "is_default")]
     pub differing_copies: Irregularity,
-    /// Names the sources that are the files of one series, so that a file which is missing among them is noticed.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub file_set: Option<String>,
     /// For some dimensions, a length and a [digest](crate::label_digests). Only that many elements
     /// are read, and the plan is refused unless their labels have that digest. So what is appended
     /// to the source is left out (journal 1121).
@@ -155,8 +153,20 @@ keyword_enum! {
 }
 
 keyword_enum! {
+    /// Which steps may be missing between two files: none, those that every day, week, month or year
+    /// lacks, or any (journal 3840).
+    #[derive(Default)]
+    TimeGaps as "way to treat gaps in time" {
+        #[default]
+        Error = "error",
+        Recurring = "recurring",
+        Allow = "allow",
+    }
+}
+
+keyword_enum! {
     /// Whether an irregularity in the times of a set of files is refused, or the user knows that it is
-    /// meant (journals 2407 and 2415).
+    /// meant (journal 2415).
     #[derive(Default)]
     Irregularity as "way to treat irregular times" {
         #[default]
@@ -207,6 +217,9 @@ pub struct Concat {
     pub inputs: Vec<OperatorId>,
     /// The dimension. A part that lacks it is one element. If all lack it, it comes first.
     pub dim: String,
+    /// The steps that are missing between the sources of the parts. They count as missing files of each.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub gaps: Vec<SeamGap>,
 }
 
 /// Takes the element of an array that has the label of each element's group, as xarray does for

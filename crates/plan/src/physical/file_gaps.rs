@@ -292,6 +292,7 @@ fn refusal(
     } else {
         format!("has a gap along `{dim}`, {place}")
     };
-    let advice = "add the missing files, or to compute without them pass --time-gaps allow";
+    let advice = "add the missing files, or to compute without them pass --time-gaps allow\n  \
+                  For an archive that holds the same part of every year or day, pass --time-gaps recurring";
     InvalidRequest::variable(variable.rsplit('/').next().unwrap_or(variable), problem, advice)
 }

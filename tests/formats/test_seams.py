@@ -1,0 +1,180 @@
+"""However files are joined, a missing one is noticed, and a whole series needs no option."""
+
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+
+import gridshift
+from support.data.archives import weather
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+ONES = xr.ones_like(weather(1095, (2, 2), "2003-01-01"))
+
+
+def save(folder, parts):
+    folder.mkdir(exist_ok=True)
+    paths = [folder / f"{at:02}.nc" for at in range(len(parts))]
+    for part, path in zip(parts, paths, strict=True):
+        part.to_netcdf(path)
+    return paths
+
+
+def total(joined):
+    return int(joined["t2m"].isel(lat=0, lon=0).sum().compute())
+
+
+def is_refused():
+    return pytest.raises(gridshift.RequestRefused, match='time_gaps="allow"')
+
+
+def opened(paths, **options):
+    return [gridshift.source(path, **options) for path in paths]
+
+
+JOINS = {
+    "source": gridshift.source,
+    "by coords": lambda paths, **options: gridshift.open_mfdataset(
+        paths, preprocess=lambda ds: ds, **options
+    ),
+    "nested": lambda paths, **options: gridshift.open_mfdataset(
+        paths, combine="nested", concat_dim="time", **options
+    ),
+    "concat": lambda paths, **options: gridshift.concat(opened(paths), "time", **options),
+    "concat of sources": lambda paths, **options: gridshift.concat(
+        opened(paths, **options), "time"
+    ),
+    "combine_by_coords": lambda paths, **options: gridshift.combine_by_coords(
+        opened(paths[::-1]), **options
+    ),
+    "combine_nested": lambda paths, **options: gridshift.combine_nested(
+        opened(paths), "time", **options
+    ),
+}
+
+
+@pytest.mark.parametrize("how", JOINS)
+def test_a_part_that_every_year_lacks_needs_an_option(tmp_path, how):
+    join, files = JOINS[how], save(tmp_path, [part for _, part in ONES.resample(time="QS")])
+    assert total(join(files)) == 1095
+    seasonal = [file for at, file in enumerate(files) if at % 4 != 2]
+    with is_refused():
+        total(join(seasonal))
+    assert total(join(seasonal, time_gaps="recurring")) == 1095 - 3 * 92
+    del seasonal[4]
+    with is_refused():
+        total(join(seasonal, time_gaps="recurring"))
+    assert total(join(seasonal, time_gaps="allow")) == 1095 - 3 * 92 - 91
+
+
+@pytest.mark.parametrize("how", ["source", "concat"])
+@pytest.mark.parametrize("calendar", ["standard", "noleap", "360_day", "no leap days", "months"])
+def test_any_calendar_and_monthly_means_need_no_option(tmp_path, how, calendar):
+    data = ONES.sel(time=slice("2003-09", "2005-04"))
+    if calendar == "months":
+        data = data.resample(time="MS").mean()
+    elif calendar == "no leap days":
+        data = data.drop_sel(time="2004-02-29")
+    else:
+        data = data.convert_calendar(calendar, align_on="year", use_cftime=True)
+    files = save(tmp_path, [part for _, part in data.resample(time="2MS")])
+    assert total(JOINS[how](files)) == data.sizes["time"]
+    with is_refused():
+        total(JOINS[how](files[:4] + files[5:]))
+
+
+def with_auxiliary_dates(day):
+    return day.rename(time="Time").assign_coords(XTIME=lambda ds: ds["Time"]).drop_vars("Time")
+
+
+def dated_by_attribute(ds):
+    return ds.expand_dims("time").assign_coords(time=pd.to_datetime([ds.attrs["date"]]))
+
+
+def shifted(ds):
+    return ds.assign_coords(time=ds.time + np.timedelta64(9000, "D"))
+
+
+NESTED = {
+    "scalar dates": (lambda day: day.isel(time=0), "time", None),
+    "scalar dates along another name": (lambda day: day.isel(time=0), "file", None),
+    "renamed": (lambda day: day.rename(time="valid"), "time", lambda ds: ds.rename(valid="time")),
+    "reduced": (lambda day: day, "time", lambda ds: ds.sum("time")),
+    "reduced along another name": (lambda day: day.rename(time="t"), "t", lambda ds: ds.sum("t")),
+    "resampled": (lambda day: day, "time", lambda ds: ds.resample(time="MS").sum()),
+    "shifted": (lambda day: day, "time", shifted),
+    "trimmed": (lambda day: day, "time", lambda ds: ds.sel(time=str(ds.time.values[0])[:10])),
+    "dated by an attribute": (
+        lambda day: day.isel(time=0, drop=True).assign_attrs(date=str(day.time.values[0])),
+        "time",
+        dated_by_attribute,
+    ),
+    "numbered": (lambda day: day.assign_coords(time=day.time.dt.day.values), "time", None),
+    "WRF": (with_auxiliary_dates, "Time", None),
+    "members of WRF": (with_auxiliary_dates, ["member", "Time"], None),
+    "members": (lambda day: day, ["member", "time"], None),
+}
+
+
+@pytest.mark.parametrize("case", NESTED)
+def test_any_nested_files_hide_no_missing_one(tmp_path, case):
+    stored, dims, preprocess = NESTED[case]
+    days = [stored(ONES.isel(time=[day])) for day in range(7)]
+    members = [save(tmp_path / name, days) for name in "ab"[: 1 + isinstance(dims, list)]]
+
+    def nested(**options):
+        options |= {"combine": "nested", "concat_dim": dims, "preprocess": preprocess}
+        return gridshift.open_mfdataset(members if members[1:] else members[0], **options)
+
+    assert total(nested()) == 7 * len(members)
+    for at, files in enumerate(members):
+        del files[3 + at * (case != "members")]
+    with is_refused():
+        total(nested())
+    assert total(nested(time_gaps="allow")) == 6 * len(members)
+
+
+def test_files_without_dates_need_an_option(tmp_path):
+    files = save(tmp_path, [ONES.isel(time=[day]).drop_vars("time") for day in range(3)])
+    with is_refused():
+        JOINS["nested"](files)
+    assert total(JOINS["nested"](files, time_gaps="allow")) == 3
+    assert total(gridshift.concat(opened(files), "member")) == 3
+
+
+def test_a_gap_that_the_user_has_selected_needs_no_option(tmp_path):
+    first, second, third = opened(save(tmp_path, [part for _, part in ONES.groupby("time.year")]))
+    spring, autumn = slice("2003-03", "2003-05"), slice("2005-09", "2005-11")
+    chosen = {
+        92 + 91: [first.sel(time=spring), third.sel(time=autumn)],
+        365 + 364: [first.sel(time="2003"), third.sel(time="2005")],
+        20: [first.isel(time=slice(10)), first.isel(time=slice(50, 60))],
+        30: [own.isel(time=slice(10)) for own in (first, second, third)],
+        1095: [first, second.compute(), third],
+    }
+    for steps, parts in chosen.items():
+        assert total(gridshift.concat(parts, "time")) == steps
+    assert total(gridshift.concat([first.mean("time"), third.mean("time")], "period")) == 2
+    for parts in (
+        [own.sel(time=slice("2003-06", "2005-06")) for own in (first, third)],
+        [first.sel(time=slice("2003")), third],
+        [own * second.mean("time") for own in (first, third)],
+    ):
+        with is_refused():
+            total(gridshift.concat(parts, "time"))
+
+
+def test_only_what_hides_the_gap_of_a_concatenation_is_refused(tmp_path):
+    files = save(tmp_path, [part for _, part in ONES.groupby("time.year")])
+    joined = JOINS["concat"](files[::2])
+    assert joined.compute().sizes["time"] == 365 + 364
+    assert total(joined.sel(time="2003")) == 365
+
+
+def test_uneven_times_hide_no_missing_file(tmp_path):
+    days = np.sort(np.random.default_rng(0).choice(1095, 300, replace=False))
+    files = save(tmp_path, [part for _, part in ONES.isel(time=days).resample(time="6MS")])
+    assert total(gridshift.source(files)) == 300
+    with is_refused():
+        total(gridshift.source(files[:2] + files[3:]))
