@@ -137,7 +137,7 @@ def concat(
 
 def check_are_options(function: str, names: Iterable[str]) -> None:
     """Refuses keywords of `function` that `concat` does not have."""
-    if unknown := {*names} - {*OPTIONS, "fill_value"}:
+    if unknown := {*names} - {*OPTIONS, "fill_value", "time_gaps", "_trusts_selections"}:
         raise RequestRefused(f"{function} has no option {min(unknown)!r}")
 
 
