@@ -2,6 +2,7 @@
 
 import shutil
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pandas as pd
@@ -12,7 +13,7 @@ import zarr
 import gridshift
 import support
 from gridshift.netcdf import trailer
-from gridshift.netcdf.series import Origin
+from gridshift.netcdf.export import NetCdfExport
 from support import Opens
 from support.data.archives import chunk_path, weather, write
 
@@ -142,17 +143,20 @@ def save_years(folder, data, suffix, **encoding):
 
 
 @pytest.mark.parametrize("suffix", ["nc", "zarr"])
-def test_files_may_be_repacked_and_dropped_but_not_exchanged(tmp_path, add, suffix):
-    folder, later = tmp_path / "in", YEARS.sel(time=slice("2020", None))
-    packing = {"dtype": "i2", "scale_factor": 0.01, "_FillValue": -32767}
-    assert add(save_years(folder, YEARS, suffix).sel(time="2020"))
-    assert not add(save_years(folder, later + 0.1, suffix, **packing).sel(time="2021"))
+def test_files_may_be_written_again_but_not_packed_anew(tmp_path, add, suffix):
+    folder, packing = tmp_path / "in", {"dtype": "i2", "scale_factor": 0.01, "_FillValue": -32767}
+    assert add(save_years(folder, YEARS, suffix, **packing).sel(time="2020"))
+    repacked = packing | {"scale_factor": 0.011}
+    assert not add(save_years(folder, YEARS, suffix, **repacked).sel(time="2021"))
+    later = YEARS.sel(time=slice("2020", None))
     assert add(save_years(folder, later, suffix, **packing).sel(time="2021"))
 
 
-def test_one_name_may_hold_each_year_in_turn(store, add):
-    for year in ("2019", "2020"):
-        assert add(store("download.zarr", YEARS.sel(time=year)))
+def test_one_name_holds_each_year_in_turn_only_in_a_named_series(store, add):
+    assert add(store("download.zarr", YEARS.sel(time="2019")), series="downloads")
+    later = store("download.zarr", YEARS.sel(time="2020"))
+    assert not add(later)
+    assert add(later, series="downloads")
 
 
 def test_corrected_years_are_overwritten_one_by_one_before_another_is_added(store, add):
@@ -198,9 +202,9 @@ OTHER_DATA = {
 @pytest.mark.parametrize("change", OTHER_DATA)
 def test_each_year_of_one_request_knows_all_its_values(store, add, change):
     assert add(store("in.zarr", YEARS.fillna(0), time=7).sel(time=slice("2020")))
-    other = OTHER_DATA[change](YEARS).sel(time=slice("2020", None))
+    other = OTHER_DATA[change](YEARS)
     assert not add(store("in.zarr", other, time=50, lat=3).sel(time="2021"))
-    same = YEARS.fillna(0).sel(time=slice("2020-02", None))
+    same = YEARS.fillna(0)
     assert add(store("in.zarr", same, time=50, lat=3).sel(time="2021"))
 
 
@@ -213,32 +217,21 @@ def test_a_year_is_compared_although_the_source_lacks_the_one_after_it(store, ad
 def test_an_hourly_source_may_begin_and_end_within_a_day(store, add):
     hours = YEARS.assign_coords(time=pd.date_range("2019-12-01 05:00", periods=1096, freq="h"))
     assert add(store("in.zarr", hours.sel(time=slice("2019-12-31 11:00"))).sel(time="2019"))
-    assert add(store("in.zarr", hours.sel(time=slice("2019-12-09 07:00", None))).sel(time="2020"))
+    assert add(store("in.zarr", hours).sel(time="2020"))
 
 
 def test_other_data_with_fewer_steps_a_day_add_no_year(store, add):
     hours = YEARS.assign_coords(time=pd.date_range("2019-12-01", periods=1096, freq="h"))
     assert add(store("in.zarr", hours).sel(time="2019"))
     assert not add(store("in.zarr", hours.thin(time=12) + 20).sel(time="2020"))
-    assert add(store("in.zarr", hours.sel(time=slice("2019-12-31 12:00", None))).sel(time="2020"))
+    assert add(store("in.zarr", hours).sel(time="2020"))
 
 
 @pytest.mark.parametrize("harm", [Path.unlink, lambda chunk: chunk.write_bytes(b"damaged")])
-def test_an_earlier_chunk_of_integers_may_be_lost(tmp_path, store, add, harm):
+def test_a_lost_chunk_of_an_earlier_year_counts_as_a_change(tmp_path, store, add, harm):
     assert add(store("in.zarr", YEARS.fillna(1).astype("i2"), time=100).sel(time="2019"))
     harm(tmp_path / "in.zarr/t2m/c/1/0/0")
-    assert add(gridshift.source(tmp_path / "in.zarr").t2m.sel(time="2020"))
-
-
-def test_of_a_large_input_evenly_spread_chunks_are_compared(store, add):
-    def means(year, value, **chunks):
-        values = np.broadcast_to(float(value), (731, 300, 400))
-        data = xr.Dataset({"t2m": (("time", "y", "x"), values)}, {"time": YEARS.time[:731]})
-        return store("in.zarr", data, **chunks).sel(time=year).mean(["y", "x"])
-
-    assert add(means("2019", 1, time=17))
-    assert not add(means("2020", 2, time=17))
-    assert add(means("2020", 1, time=731, y=10))
+    assert not add(gridshift.source(tmp_path / "in.zarr").t2m.sel(time="2020"))
 
 
 def large(days, corrected_day=None):
@@ -250,67 +243,110 @@ def large(days, corrected_day=None):
     return xr.Dataset({"t2m": (("time", "y", "x"), values)}, {"time": YEARS.time[:days]})
 
 
-def on_a_cluster_too(reason):
-    sampled = pytest.mark.xfail(reason=reason, raises=AssertionError)
-    return pytest.mark.parametrize(
-        "where", [pytest.param({"cluster": None}, id="local"), pytest.param({}, marks=sampled)]
-    )
-
-
-@on_a_cluster_too("a large baseline is known only by its tiles")
-def test_an_equal_baseline_of_a_large_input_in_other_tiles_adds_a_year(store, add, where):
-    def anomalies(day, **chunks):
-        t2m = store("in.zarr", large(732), **chunks)
-        normal = t2m.sel(time="2019").groupby("time.month").mean()
-        return t2m.sel(time=[day]).groupby("time.month") - normal
-
-    add(anomalies("2020-01-01", time=17), **where)
-    assert add(anomalies("2021-01-01", time=732, y=10), **where)
-
-
-@on_a_cluster_too("only evenly spread chunks are recorded")
-def test_any_corrected_day_of_a_large_input_is_noticed(store, add, where):
-    add(store("in.zarr", large(366), time=17).sel(time="2019").mean(["y", "x"]), **where)
-    corrected = store("in.zarr", large(366, corrected_day=20), time=17)
-    assert not add(corrected.sel(time="2020").mean(["y", "x"]), **where)
-
-
-@pytest.mark.parametrize(
-    "is_copied",
-    [
-        False,
-        pytest.param(
-            True, marks=pytest.mark.xfail(reason="not all is read", raises=AssertionError)
-        ),
-    ],
-)
-def test_a_correction_is_noticed_beyond_the_nearest_large_year(tmp_path, store, add, is_copied):
+@pytest.mark.parametrize("where", [{"cluster": None}, {}], ids=["local", "on a cluster"])
+def test_any_corrected_value_of_a_large_input_is_noticed(tmp_path, store, add, where):
     def add_means(years):
         t2m = gridshift.source(tmp_path / "in.zarr").t2m
-        return add(t2m.sel(time=years).mean(["y", "x"]), cluster=None)
+        return add(t2m.sel(time=years).mean(["y", "x"]), **where)
 
     store("in.zarr", large(732), time=17)
-    add_means(slice("2020"))
-    if is_copied:
-        store("in.zarr", large(732), time=17)
+    assert add_means(slice("2020"))
     zarr.open_array(tmp_path / "in.zarr/t2m")[20, 1, 2] = 2
     assert not add_means("2021")
+    store("in.zarr", large(732, corrected_day=20), time=17)
+    assert not add_means("2021")
+    # A copy has other versions, and a cluster records no values that would show it to be equal.
+    store("in.zarr", large(732), time=17)
+    assert add_means("2021") == bool(where)
 
 
-@pytest.mark.parametrize(
-    ("chunks", "corrected"),
-    [({"time": 732, "y": 30}, np.s_[20, 1, 2]), ({"time": 17}, np.s_[:365])],
-    ids=["one value in chunks of series", "a year of a copy"],
-)
-def test_a_distant_year_is_compared_though_all_days_have_new_chunks(
-    tmp_path, store, add, chunks, corrected
+def append_to_zarr(folder, data, days):
+    source = folder / "in.zarr"
+    if not source.exists():
+        return write(data.isel(time=slice(days)), source, {"time": 17})
+    stored = xr.open_zarr(source).sizes["time"]
+    data.isel(time=slice(stored, days)).to_zarr(source, append_dim="time")
+    return source
+
+
+def replace_newest_file(folder, data, days):
+    """The first file is complete, and the second grows."""
+    (source := folder / "in").mkdir(exist_ok=True)
+    if not (source / "0.nc").exists():
+        data.isel(time=slice(350)).to_netcdf(source / "0.nc")
+    data.isel(time=slice(350, days)).to_netcdf(folder / "new.nc")
+    (folder / "new.nc").rename(source / "1.nc")
+    return source
+
+
+@pytest.mark.parametrize("grow", [append_to_zarr, replace_newest_file])
+def test_a_large_archive_that_only_grows_needs_no_argument(tmp_path, add, grow):
+    def add_latest(data, days):
+        t2m = gridshift.source(grow(tmp_path, data, days)).t2m
+        return add(t2m.sel(time=str(t2m.indexes["time"][-1].year)).mean(["y", "x"]))
+
+    assert all(add_latest(large(368), days) for days in (365, 366, 367))
+    if grow is replace_newest_file:
+        assert not add_latest(large(368, corrected_day=360), 368)
+
+
+REACHES = {
+    "running sum": (lambda t2m: t2m.cumsum("time"), 5),
+    "window": (lambda t2m: t2m.rolling(time=9).mean(), 360),
+    "base period": (lambda t2m: t2m - t2m.sel(time="2019").mean("time"), 5),
+}
+
+
+@pytest.mark.parametrize("name", REACHES)
+@pytest.mark.parametrize("first", ["2019", "2020"])
+def test_a_file_knows_the_days_of_other_years_that_it_depends_on(tmp_path, store, add, name, first):
+    compute, day = REACHES[name]
+    result = compute(store("in.zarr", YEARS.fillna(0), time=50))
+    assert add(result.sel(time=slice(first, "2020")))
+    zarr.open_array(tmp_path / "in.zarr/t2m")[day] = 2
+    (tmp_path / "p_2019.nc").unlink(missing_ok=True)
+    assert not add(result.sel(time="2021"))
+    assert add(result.sel(time=slice(first, "2020")), mode="w")
+    assert add(result.sel(time="2021"))
+
+
+def test_a_corrected_year_outdates_no_other_of_the_same_request(tmp_path, store, add):
+    t2m = store("in.zarr", YEARS, time=50)
+    result = gridshift.merge([t2m.resample(time="MS").max(), t2m.lat.rename("height")])
+    assert add(result.sel(time=slice("2020")))
+    zarr.open_array(tmp_path / "in.zarr/t2m")[400] = 2
+    assert add(result.sel(time="2020"), mode="w")
+    assert add(result.sel(time="2021"))
+
+
+def test_a_changed_baseline_is_not_overwritten_in_one_year_alone(tmp_path, store, add):
+    t2m = store("in.zarr", YEARS, time=50)
+    anomalies = t2m - t2m.sel(time="2019").mean("time")
+    assert add(anomalies.sel(time=slice("2020", None)))
+    zarr.open_array(tmp_path / "in.zarr/t2m")[5] = 2
+    assert not add(anomalies.sel(time="2020"), mode="w")
+
+
+def test_a_correction_just_after_the_job_is_not_recorded_as_its_input(
+    tmp_path, store, add, monkeypatch
 ):
-    add(store("in.zarr", large(732), **chunks).sel(time=slice("2020")).mean("x"), cluster=None)
-    if "y" not in chunks:
-        store("in.zarr", large(732), **chunks)
-    zarr.open_array(tmp_path / "in.zarr/t2m")[corrected] = 2
-    t2m = gridshift.source(tmp_path / "in.zarr").t2m
-    assert not add(t2m.sel(time="2021").mean("x"), cluster=None)
+    def corrected_first(export):
+        zarr.open_array(tmp_path / "in.zarr/t2m")[5] = 2
+        return write_files(export)
+
+    t2m, write_files = store("in.zarr", YEARS, time=50), NetCdfExport.write
+    with monkeypatch.context() as patch:
+        patch.setattr(NetCdfExport, "write", corrected_first)
+        assert add(t2m.sel(time="2019"))
+    assert not add(t2m.sel(time="2020"))
+
+
+def test_a_year_of_unsigned_ranges_may_lack_a_day(store, add):
+    data = YEARS.fillna(1).astype("u2").drop_sel(time="2020-05-05")
+    t2m = store("in.zarr", data, time=100)
+    for year in ("2019", "2020", "2021"):
+        days = t2m.sel(time=year).resample(time="D")
+        assert add(days.max() - days.min())
 
 
 def test_chunks_of_large_earlier_years_are_not_read_if_they_are_unchanged(tmp_path, store, add):
@@ -321,13 +357,17 @@ def test_chunks_of_large_earlier_years_are_not_read_if_they_are_unchanged(tmp_pa
     assert set(reads.paths) == {chunk_path(tmp_path / "in.zarr", 73)}
 
 
-@pytest.mark.xfail(reason="a file of 0.7.0 records no values", raises=AssertionError)
-def test_other_data_add_no_year_to_a_series_of_0_7_0(tmp_path, store, add):
-    add(store("in.zarr", YEARS, time=100).sel(time="2019"))
-    # As 0.7.0 did, the last trailer records only the request, its recipes and its baselines.
-    file = tmp_path / "p_2019.nc"
-    trailer.append(file, Origin(*trailer.origin_of(file)[:4]))
-    assert not add(store("in.zarr", YEARS + 10, time=100).sel(time="2020"))
+@pytest.mark.parametrize("more", [{}, {"inputs": "", "bases": {}}], ids=["0.7.0", "0.8.0"])
+def test_a_series_of_an_earlier_release_is_named_or_written_again(tmp_path, store, add, more):
+    t2m, file = store("in.zarr", YEARS, time=100), tmp_path / "p_2019.nc"
+    add(t2m.sel(time="2019"))
+    request, recipes, *_ = trailer.origin_of(file)
+    fields = {"request": request, "recipes": recipes, "series": None, "baselines": {}} | more
+    trailer.append(file, SimpleNamespace(_asdict=fields.copy))
+    assert not add(t2m.sel(time="2020"))
+    assert add(t2m.sel(time="2020"), series=recipes[0])
+    assert add(t2m.sel(time="2019"), mode="w")
+    assert add(t2m.sel(time="2021"))
 
 
 def test_joined_members_keep_the_recipe_that_0_7_0_gave_them(tmp_path):

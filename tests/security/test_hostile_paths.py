@@ -140,7 +140,7 @@ MAY_ACCESS_DIRECTLY = {
     # In the planner's subprocess. What it finds is checked against the grants, and is not shown.
     "formats/src/virtual_zarr/targets.rs",
     # In the client's own `schema` command, for a temporary folder that it has just made.
-    "formats/src/baselines.rs",
+    "formats/src/step_hashes.rs",
 }
 
 

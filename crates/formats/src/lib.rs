@@ -17,7 +17,6 @@
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 
-mod baselines;
 mod cf;
 mod codec;
 mod concat;
@@ -27,7 +26,7 @@ mod files;
 mod fuzz;
 mod grib;
 mod icechunk;
-mod input_digests;
+mod input_records;
 mod inputs;
 mod join;
 mod json;
@@ -49,19 +48,19 @@ mod registry;
 mod repository;
 mod sink;
 mod source;
+mod step_hashes;
 mod synthetic;
 mod view;
 mod virtual_zarr;
 mod zarr;
 mod zipped_zarr;
 
-pub use baselines::{computed_baselines, stored_baselines};
 pub use cf::valid_range::has_unpacked_range;
 pub use cf::{attributes::OWN_LABEL, units::spelled_alike};
 pub use codec::stream::{ChunkCompressor, CompressorProgress};
 pub use error::{ChildError, Error, Result, SourceError};
 pub use files::local_files;
-pub use input_digests::{DigestedInputs, InputDigests, changed_input, digest_inputs};
+pub use input_records::{InputRecord, ValuesRead, changed_inputs, record_inputs};
 pub use inputs::{AlsoRead, InputSearch};
 pub use literal::{attachment_name, attachments_of, pack_literal};
 pub use mapped::MappedSource;

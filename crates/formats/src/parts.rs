@@ -8,12 +8,12 @@ use gridshift_plan::{Origin, Stage, qualified_name, split_qualified_name};
 /// Some indices along each axis of a variable.
 pub(crate) type Indices = Vec<BTreeSet<u64>>;
 
-/// The indices that `stage` reads of each variable that users see, and one stored array that has some.
+/// The indices that `stage` reads of each variable that users see.
 pub(crate) fn indices_read<'a>(
     dataset: &'a Dataset,
     stage: &'a Stage,
-) -> BTreeMap<&'a String, (Indices, &'a String)> {
-    let mut all = BTreeMap::<_, (Indices, _)>::new();
+) -> BTreeMap<&'a String, Indices> {
+    let mut all = BTreeMap::<_, Indices>::new();
     for (input, ranges) in stage.indices_read() {
         let Origin::Source { variable: part } = &input.origin else { continue };
         let own: Indices =
@@ -22,7 +22,7 @@ pub(crate) fn indices_read<'a>(
             continue;
         }
         let (name, added) = in_whole(dataset, part, own);
-        let (known, _) = all.entry(name).or_insert((vec![BTreeSet::new(); added.len()], part));
+        let known = all.entry(name).or_insert(vec![BTreeSet::new(); added.len()]);
         known.iter_mut().zip(added).for_each(|(known, added)| known.extend(added));
     }
     all

@@ -24,11 +24,12 @@ from gridshift.netcdf import contents, files, labels, numbers, trailer, writer
 from gridshift.netcdf.series import (
     UNKNOWN,
     Origin,
-    by_file,
-    changed_input,
-    digests_of,
+    Record,
+    ValuesRead,
+    changed_records,
+    extent_of,
     origin_of,
-    packed,
+    records_of,
 )
 from gridshift.netcdf.staging import FIRST_STEP, Staging
 from gridshift.result.store import STORED_ARRAYS, StoredResult, planned_objects
@@ -73,11 +74,12 @@ class NetCdfExport:
 
         self._path, self._source, self._plan = Path(os.path.realpath(path)), source, plan
         self._shape, self._overwrite, self._series = shape, overwrite, series
-        # One client cannot read again what a cluster has read (journal 3521).
-        self._may_sample = is_on_cluster or series is not None
+        # One client cannot read again all that a cluster has read.
+        self._values_read: ValuesRead = "newest" if is_on_cluster or series else "all"
+        self._planned_records: dict[Path, list[Record]] = {}
         self._memory_bytes = None if memory is None else parse_bytes(memory)
         self._is_pattern, self._origin = is_pattern(self._path.name), UNKNOWN
-        self._exits, self._has_run = contextlib.ExitStack(), False
+        self._exits = contextlib.ExitStack()
         self.staging = str(self._hidden("new"))
         self._staging, self._threads = Staging(plan), 1
         self.staged_plan = plan
@@ -91,6 +93,11 @@ class NetCdfExport:
         planned, _ = planned_objects(self._source, self._plan)
         parts = self._parts(dataset := self._open(planned))
         self._origin = origin_of(self._source, self._plan, dataset, self._series)
+        # A file such as `tmax_2019.nc` may be continued by a pattern.
+        if parts and (
+            self._is_pattern or (self._origin.recipes and re.search(r"\d\d", self._path.name))
+        ):
+            self._planned_records = records_of(self._source, self._plan, parts, "none")
         self.staged_plan = self._staging.choose_codecs(parts.values())
         self.replaces = [str(file) for file in parts if file.exists() and not file.is_symlink()]
         self._check_are_not_read({str(file) for file in parts if file.exists()})
@@ -108,13 +115,10 @@ class NetCdfExport:
         """Copies the committed result into its files, removes `staging`, and lists the files."""
         parts, folder = self._parts(dataset := self._open(self.staging)), self._hidden("files")
         kept = f"The new result is kept in {self.staging} until the next request for this name."
-        before = self._origin
-        now = origin_of(self._source, self._plan, dataset, self._series, self.staging)
-        # If the source has changed since the job was planned, its baseline is not known.
-        is_known = before.baselines.items() <= now.baselines.items()
-        recipes = {*now.recipes} & {*before.recipes} if is_known else ()
-        self._origin, self._has_run = now._replace(recipes=sorted(recipes)), True
-        origins = self._record_inputs(parts) if self._is_pattern else {self._path: self._origin}
+        now = origin_of(self._source, self._plan, dataset, self._series)
+        self._origin = now._replace(recipes=sorted({*now.recipes} & {*self._origin.recipes}))
+        records = self._records(parts) if self._is_pattern and parts else self._planned_records
+        origins = {file: self._origin._replace(records=records.get(file)) for file in parts}
         unpacked = self._with_unpacked_ranges(dataset)
         try:
             shutil.rmtree(folder, ignore_errors=True)
@@ -149,20 +153,18 @@ class NetCdfExport:
             files.remove(folder)
         return list(map(str, parts))
 
-    def _record_inputs(self, parts: Mapping[Path, xr.Dataset]) -> dict[Path, Origin]:
-        """The origin of each file, with digests of what the source has in that file's period."""
-        inputs, bases = digests_of(self._source, self._plan, self._may_sample)
-        self._origin = self._origin._replace(bases=bases)
-        first_dates = {file: labels.dates_of(part).min() for file, part in parts.items()}
-        starts = {
-            file: tuple(
-                getattr(date, field) if f"{{{field}}}" in self._path.name or field == "year" else 1
-                for field in ("year", "month", "day")
-            )
-            for file, date in first_dates.items()
-        }
-        shares = by_file(inputs, starts)
-        return {file: self._origin._replace(inputs=packed(shares[file])) for file in parts}
+    def _records(self, parts: Mapping[Path, xr.Dataset]) -> dict[Path, list[Record]]:
+        """What each file was computed from, now that the job has ended.
+
+        If the source has changed meanwhile, the job may have read either state. The file then
+        records both, and so does not pass for one of the later state alone.
+        """
+        records = records_of(self._source, self._plan, parts, self._values_read)
+        for file, own in records.items():
+            planned = self._planned_records.get(file, [])
+            if _sum_of_versions(planned) != _sum_of_versions(own):
+                own += planned
+        return records
 
     def _with_unpacked_ranges(self, dataset: xr.Dataset) -> set[str]:
         """The variables whose valid range the engine takes for one of unpacked values."""
@@ -336,46 +338,52 @@ class NetCdfExport:
             advice += "give each the same --series NAME, or in Python series="
             if names := theirs.names():
                 advice += f". This one is named {escape(repr(names[0]))}"
-            problem = "are not known to be computed in the same way from the same source"
-            if None in (self._series, theirs.series) and self._origin.has_the_recipe_of(theirs):
-                problem = "were computed with other values of a baseline or a mask"
-                # After the job only a computed baseline can still differ.
-                if self._has_run and not self._origin.bases.keys() & theirs.bases.keys():
-                    problem = f"either have a baseline in chunks that differ, or {problem}"
             raise DestinationInUse(
-                f"{self._path} has periods that {problem}, such as {file.name}\n  {advice}."
+                f"{self._path} has periods that are not known to be computed in the same way from "
+                f"the same source, such as {file.name}\n  {advice}."
             )
         self._check_is_of_the_same_data(unnamed, replaced)
 
     def _check_is_of_the_same_data(
         self, kept: Mapping[Path, Origin], new: Collection[Path]
     ) -> None:
-        """Refuses to add a period if another was made of values that the source no longer has."""
-        order = {file: at for at, file in enumerate(sorted({*kept, *new}))}
-        ends = order[min(new)], order[max(new)]
-        nearest_first = sorted(kept, key=lambda file: min(abs(order[file] - end) for end in ends))
-        found = changed_input(
-            self._source, self._plan, {file: kept[file] for file in nearest_first}
-        )
-        if found is None:
+        """Refuses to add a period unless the source is shown to have what the others were made of."""
+        changed = changed_records(self._source, self._plan, kept)
+        unrecorded = [file for file, origin in kept.items() if origin.records is None]
+        if not (changed or unrecorded):
             return
-        file, variable, date = found
-        problem = (
-            f"{self._path} has periods that were computed from other data, such as "
-            f"{file.name}: the source now has other values of {escape(variable)} for {escape(date)}"
-        )
-        # Corrected periods may be replaced one after another.
-        if self._overwrite and all(map(os.path.exists, new)):
+        needed = {extent_of(own) for each in self._planned_records.values() for own in each}
+        shared = [(file, record) for file, record in changed if extent_of(record) in needed]
+        if changed:
+            file, record = (shared or changed)[0]
+            variable = escape(record["variable"].rpartition("/")[2])
+            other = "with other values of a baseline or a mask" if shared else "from other data"
+            problem = (
+                f"may have been computed {other}, such as {file.name}: what it read of {variable} "
+                "has since been changed, written again or removed"
+            )
+        else:
+            file = unrecorded[0]
+            problem = f"do not record what they were computed from, such as {file.name}"
+        problem = f"{self._path} has periods that {problem}"
+        # Corrected periods may be replaced one after another, unless they share what has changed.
+        if self._overwrite and all(map(os.path.exists, new)) and not shared:
             self._warn(f"{problem}. Write those again too.")
             return
+        remedy = "write all periods again in one request" if shared else "overwrite those first"
         name = escape(repr(kept[file].names()[0]))
         raise DestinationInUse(
-            f"{problem}\n  Choose another name, or overwrite those first. If they belong "
+            f"{problem}\n  Choose another name, or {remedy}. If they belong "
             f"together, give --series, or in Python series=, the name {name}."
         )
 
     def _hidden(self, purpose: str) -> Path:
         return self._path.with_name(f".{self._path.name}.gridshift-{purpose}")
+
+
+def _sum_of_versions(records: Collection[Record]) -> int:
+    """It is the same however the steps are divided among the `records`."""
+    return sum(int(record["versions"]) for record in records) % 2**64
 
 
 def _check_has_the_same_values(file: Path, new: Path) -> None:

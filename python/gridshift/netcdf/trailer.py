@@ -56,7 +56,8 @@ def origin_of(path: Path) -> Origin:
             if (magic, has_origin) != (_MAGIC, _HAS_ORIGIN):
                 return UNKNOWN
             file.seek(end - length)
-            return Origin(**json.loads(file.read(length)))
+            fields = json.loads(file.read(length))
+            return Origin(**{name: fields[name] for name in Origin._fields if name in fields})
     except (OSError, TypeError, ValueError):
         return UNKNOWN
 

@@ -84,19 +84,6 @@ def claim_at(location: str) -> bytes | None:
         return None
 
 
-def intermediate_checksums(location: str) -> dict[int, list[int]]:
-    """By sub-shuffle, the checksums of the files that only later stages of the job have read."""
-    root, checksums = StorePath(zarr_store(location)), {}
-    slots = root / f"__gridshift/{_content(claim_of(root) or b'')['id']:016x}/slots"
-    for name in collect_aiterator(root.store.list_dir(slots.path)):
-        # An empty slot is an abort record.
-        if re.fullmatch(r"\d+\.\d+", name) and (stored := _read(slots / name)):
-            manifest = _content(stored)
-            files = (file for file in manifest["files"] if file["key"].startswith("__gridshift/"))
-            checksums[manifest["sub_shuffle"]] = [file["checksum"] for file in files]
-    return checksums
-
-
 def opened_for(job: str, location: str, opening: Callable[[str | SnapshotStore], Any]) -> Any:
     """What `opening` makes of `location`, if that still holds the result that `job` committed.
 

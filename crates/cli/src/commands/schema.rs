@@ -9,11 +9,12 @@ use anyhow::Result;
 use base64::{Engine, prelude::BASE64_STANDARD};
 use clap::Args;
 use gridshift_formats::{
-    Catalog, CatalogQuery, InputDigests, changed_input, computed_baselines, digest_inputs,
-    label_digests, local_files, open_catalog, preview, stored_baselines,
+    Catalog, CatalogQuery, InputRecord, ValuesRead, changed_inputs, label_digests, local_files,
+    open_catalog, preview, record_inputs,
 };
-use gridshift_plan::{LogicalPlan, PhysicalPlan, recipes};
+use gridshift_plan::{LogicalPlan, PhysicalPlan, operator::Selector, recipes};
 use gridshift_storage::{Location, OsStores};
+use serde::Deserialize;
 use serde_json::json;
 
 use crate::{
@@ -23,43 +24,51 @@ use crate::{
 };
 
 #[derive(Args)]
-#[expect(clippy::struct_excessive_bools, reason = "they are flags")]
 pub struct SchemaCommand {
     source: Location,
     /// List the local files that the request reads, and nothing else
     #[arg(long)]
     files: bool,
-    /// List the recipes and baselines by which a series of NetCDF files is continued, and nothing else
+    /// List the recipes by which a series of NetCDF files is continued, and nothing else
     #[arg(long, conflicts_with = "files")]
     recipes: bool,
-    /// List digests of the values that the request reads along time, and nothing else
-    #[arg(long, conflicts_with_all = ["files", "recipes"])]
-    digests: bool,
-    /// Digest only evenly spread chunks of a large input
-    #[arg(long, requires = "digests")]
-    sample: bool,
-    /// Name only the first of the earlier digests in this file for which the source has other values
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["files", "recipes", "digests"])]
-    compare: Option<PathBuf>,
+    /// Answer only the question in this file about what a series of NetCDF files is computed from
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["files", "recipes"])]
+    inputs: Option<PathBuf>,
     #[command(flatten)]
     request: RequestArgs,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum InputQuestion {
+    /// What is each of these periods of the result computed from?
+    Record { dim: String, periods: Vec<Selector>, values: String },
+    /// Which of these records no longer describe the source?
+    Compare(Vec<InputRecord>),
 }
 
 impl SchemaCommand {
     pub async fn execute(self, output: Output) -> Result<ExitState> {
         let source = self.source.to_string();
-        if !self.digests && self.compare.is_none() {
+        let Some(file) = &self.inputs else {
             return metadata_limit::within(&source, output, self.answer(output)).await;
-        }
-        let opening = async { open(&self.source, &self.request.into_plan(&self.source)?).await };
-        let (catalog, plan) = metadata_limit::within(&source, output, opening).await?;
+        };
+        let question = serde_json::from_slice(&std::fs::read(file)?)?;
+        let request = self.request.into_plan(&self.source)?;
+        let (catalog, _) =
+            metadata_limit::within(&source, output, open(&self.source, &request)).await?;
         // A chunk may be larger than the limit on metadata.
         let reading = tokio::task::spawn_blocking(move || -> Result<_> {
-            let Some(file) = self.compare else {
-                return Ok(json!(digest_inputs(&OsStores, &*catalog, &plan, !self.sample)?));
-            };
-            let earlier: Vec<InputDigests> = serde_json::from_slice(&std::fs::read(file)?)?;
-            Ok(json!({ "changed": changed_input(&OsStores, &*catalog, earlier)? }))
+            Ok(match question {
+                InputQuestion::Record { dim, periods, values } => {
+                    let values: ValuesRead = values.parse()?;
+                    json!({ "records": record_inputs(&OsStores, &*catalog, &request, (&dim, &periods), values)? })
+                }
+                InputQuestion::Compare(records) => {
+                    json!({ "changed": changed_inputs(&OsStores, &*catalog, &records)? })
+                }
+            })
         });
         let answer = metadata_limit::unless_stalled(&source, output, reading).await??;
         output.answer(&answer, &answer);
@@ -79,11 +88,7 @@ impl SchemaCommand {
         let (catalog, plan) = open(&self.source, &request).await?;
         if self.recipes {
             let found = recipes(&self.source.to_string(), catalog.dataset(), &request)?;
-            let computed = computed_baselines(catalog.dataset(), &plan);
-            let others = catalog.schema().other_attributes.clone();
-            let read = move || stored_baselines(&OsStores, &*catalog, &plan);
-            let stored = tokio::task::spawn_blocking(read).await??;
-            let answer = json!({ "recipes": found, "stored": stored, "computed": computed, "others": others });
+            let answer = json!({ "recipes": found, "others": catalog.schema().other_attributes });
             output.answer(&answer, Vec::from_iter(found).join("\n"));
             return Ok(ExitState::Done);
         }

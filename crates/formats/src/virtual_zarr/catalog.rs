@@ -73,7 +73,7 @@ impl VirtualCatalog {
         for (dim, labels) in &dataset.labels {
             let Labels::Times(times) = labels else { continue };
             let gaps: Arc<[_]> = times
-                .file_gaps(dim, &Vec::from_iter(1..times.count()), (0, may_recur), |_| {
+                .file_gaps(dim, &(1..times.count()).collect::<Vec<_>>(), (0, may_recur), |_| {
                     format!("in the files of {}", self.location)
                 })
                 .into();
@@ -94,7 +94,7 @@ impl VirtualCatalog {
             format!("before hour {} in the files of {}", hours[at as usize], self.location)
         };
         let gaps: Arc<[_]> = steps
-            .file_gaps("step", &Vec::from_iter(1..steps.count()), (0, may_recur), place)
+            .file_gaps("step", &(1..steps.count()).collect::<Vec<_>>(), (0, may_recur), place)
             .into();
         for (name, variable) in &dataset.variables {
             let has = |dim| variable.dims.iter().any(|own| own == dim);

@@ -374,7 +374,7 @@ mod tests {
         let gaps = |hours: &[i64]| {
             let raw = RawTimes::Ints(hours.into());
             let times = Times::decode(raw, "hours since 2003-01-01", "standard").unwrap();
-            let starts = Vec::from_iter(1..times.count());
+            let starts: Vec<_> = (1..times.count()).collect();
             times.file_gaps("time", &starts, (0, false), |_| String::new()).len()
         };
         assert_eq!(gaps(&[0, 1, 2, 3, 4, 5, 6, 12, 18, 24, 30]), 0);

@@ -130,6 +130,7 @@ impl<'a> Hasher<'a> {
                 Operator::Write(_) => hash(&(source, of_inputs)),
                 Operator::Select(Select { by: Selector::Digest(_), .. }) => of_inputs[0],
                 Operator::Relabel(Relabel { change, .. }) if keeps_cells(change) => of_inputs[0],
+                Operator::Map(_) if only_promotes(operator) => of_inputs[0],
                 // A user's function may depend on its blocks.
                 Operator::Rechunk(_) if !self.plan.has_functions() => of_inputs[0],
                 _ if self.only_selects_times(operator) => {
@@ -480,6 +481,13 @@ impl Step<'_> {
 /// The nanoseconds since midnight that occur among `steps`.
 fn times_of_day<'a>(steps: impl Iterator<Item = Step<'a>>) -> BTreeSet<i64> {
     steps.map(|step| step.nanos().rem_euclid(DAY_NANOS) as i64).collect()
+}
+
+/// Whether `operator` masks nothing, and only gives integers the type that has room for NaN. Python adds
+/// one where a period is empty, which may be so in one year and not in the next (journal 3481).
+fn only_promotes(operator: &Operator) -> bool {
+    json!(operator)["expr"]
+        == json!([{"input": 0}, {"constant": "true"}, {"call": ["mask", [0, 1]]}])
 }
 
 /// Whether each value is still of the same place and time after `change`.

@@ -112,6 +112,28 @@ impl LogicalPlan {
         write
     }
 
+    /// How many outputs the plan writes.
+    pub fn output_count(&self) -> usize {
+        self.write().outputs.len()
+    }
+
+    /// The same plan, which writes of the `outputs` with these numbers only what `by` selects along `dim`.
+    pub fn selecting(
+        &self,
+        outputs: &[usize],
+        dim: &str,
+        by: &Selector,
+    ) -> Result<Self, InvalidRequest> {
+        let (mut operators, mut write) = (self.operators.clone(), self.write().clone());
+        operators.pop();
+        for &output in outputs {
+            let input = std::mem::replace(&mut write.outputs[output].input, operators.len());
+            operators.push(Operator::Select(Select::new(input, dim, by.clone())));
+        }
+        operators.push(Operator::Write(write));
+        Self::new(operators)
+    }
+
     /// Whether the plan runs a user's code.
     pub fn has_functions(&self) -> bool {
         self.operators.iter().any(|operator| matches!(operator, Operator::Function(_)))
