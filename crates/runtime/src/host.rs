@@ -122,6 +122,11 @@ pub trait Host: Send + Sync + 'static {
         Ok(())
     }
 
+    /// Whether another machine's clock stamps the files of one of these `sources`.
+    async fn is_any_on_file_server(&self, _sources: Vec<Location>) -> Result<bool, StoreError> {
+        Ok(false)
+    }
+
     /// Opens the store that is rooted at `location`. Short for [`StoreProvider::store`].
     fn store(&self, location: &Location) -> Result<Arc<dyn ObjectStore>, StoreError> {
         self.stores().store(location)

@@ -66,6 +66,7 @@ pub use read::{
     download::requests_for,
     list::EntryKind,
     recent::RecentSince,
+    stamp_tick::{is_any_on_file_server, time_to_next_stamp},
     start::read_start,
     version::{PartlyFilled, RecentInputs, Version, VersionDigest},
 };

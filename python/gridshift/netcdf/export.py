@@ -347,7 +347,7 @@ class NetCdfExport:
     def _check_is_of_the_same_data(
         self, kept: Mapping[Path, Origin], new: Collection[Path]
     ) -> None:
-        """Refuses to add a period unless the source is shown to have what the others were made of."""
+        """Refuses to add a period unless the source still has what the others were made of."""
         changed = changed_records(self._source, self._plan, kept)
         unrecorded = [file for file, origin in kept.items() if origin.records is None]
         if not (changed or unrecorded):
@@ -357,10 +357,10 @@ class NetCdfExport:
         if changed:
             file, record = (shared or changed)[0]
             variable = escape(record["variable"].rpartition("/")[2])
-            other = "with other values of a baseline or a mask" if shared else "from other data"
             problem = (
-                f"may have been computed {other}, such as {file.name}: what it read of {variable} "
-                "has since been changed, written again or removed"
+                "may have been computed from other data, or with other values of a baseline or a "
+                f"mask, such as {file.name}: what it read of {variable} has since been changed, "
+                "written again or removed"
             )
         else:
             file = unrecorded[0]

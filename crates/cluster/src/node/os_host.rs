@@ -175,6 +175,13 @@ impl Host for OsHost {
     async fn check_shared(&self, location: &Location) -> gridshift_storage::Result<()> {
         if self.is_private { Ok(()) } else { check_nfs_options(location).await }
     }
+
+    async fn is_any_on_file_server(
+        &self,
+        sources: Vec<Location>,
+    ) -> gridshift_storage::Result<bool> {
+        gridshift_storage::is_any_on_file_server(sources).await
+    }
 }
 
 impl SourceOpener for OsHost {

@@ -17,7 +17,9 @@ use std::{
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use gridshift_storage::{ByteSpan, ObjectReader, RecentSince, Sha256, Version, panics};
+use gridshift_storage::{
+    ByteSpan, ObjectReader, RecentSince, Sha256, Version, panics, time_to_next_stamp,
+};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
@@ -96,7 +98,7 @@ pub(crate) async fn index_files<I: Indexer>(
     indexer: I,
     query: &CatalogQuery,
 ) -> Result<Vec<I::File>> {
-    let round = Arc::new(Round::new(query.indexes_in_rounds));
+    let round = Round::new(query.indexes_in_rounds);
     let settle_time = query.settle_time.max(MIN_SETTLE_TIME);
     let margin = RecentSince::margin_for([&objects.address("")]);
     let settled = objects.clone().with_recent_files(RecentSince::ago(settle_time + margin));
@@ -105,6 +107,9 @@ pub(crate) async fn index_files<I: Indexer>(
     {
         shards[xxh3_64(key.as_bytes()) as usize % SHARDS].push((at, key.clone(), version));
     }
+    // On a file server, a file's version stands for its contents only a tick after it was listed.
+    let wait = if margin.is_zero() { Duration::ZERO } else { time_to_next_stamp() };
+    let round = Arc::new(Round { first_read: Instant::now() + wait, ..round });
     let index = |(number, files): (usize, Vec<Listed>)| {
         let (settled, indexer) = (settled.clone(), indexer.clone());
         let shard = index_shard(settled, settle_time, number, files, indexer, Arc::clone(&round));
@@ -137,6 +142,8 @@ struct Round {
     /// The job that is planned, if the pass may end early.
     job: Option<u64>,
     start: Instant,
+    /// No file is read before this time.
+    first_read: Instant,
     /// The indexes of files that are not at rest. Only the next round for the same job may use them,
     /// so they are saved only if there will be one (journal 724).
     unsettled: Mutex<Vec<CachedShard>>,
@@ -146,7 +153,8 @@ struct Round {
 
 impl Round {
     fn new(job: Option<u64>) -> Self {
-        Self { job, start: Instant::now(), unsettled: Mutex::default(), has_ended: false.into() }
+        let start = Instant::now();
+        Self { job, start, first_read: start, unsettled: Mutex::default(), has_ended: false.into() }
     }
 
     fn is_overdue(&self) -> bool {
@@ -181,6 +189,7 @@ async fn index_shard<I: Indexer>(
         let mut file = cached.and_then(|index| indexer.load(&objects, &key, index));
         if file.is_none() {
             if !objects.are_remote() {
+                std::thread::sleep(round.first_read.saturating_duration_since(Instant::now()));
                 // Opening a settled file writes it back, so that a later edit gets a new timestamp.
                 settled.get(&key, ByteSpan::Range(0..0)).await.ok();
             }

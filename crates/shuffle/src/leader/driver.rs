@@ -316,8 +316,9 @@ impl LeaderDriver {
         inputs: &Inputs<'_>,
         actions: &mut mpsc::UnboundedReceiver<LeaderAction>,
     ) -> Result<(Manifest, Vec<Version>), Outcome> {
+        let listed = Box::pin(inputs.listed_a_tick_ago()).await?;
+        let first_look = listed.map_or_else(OnceLock::new, OnceLock::from);
         self.start_state_machine().await;
-        let first_look = OnceLock::new();
         let computing = async {
             let (mut receipts, mut versions, appended) =
                 self.shuffle(inputs, actions, &first_look).await?;
@@ -399,7 +400,13 @@ impl LeaderDriver {
         actions: &mut mpsc::UnboundedReceiver<LeaderAction>,
         first_look: &OnceLock<Vec<Version>>,
     ) -> Result<(Vec<Receipt>, Vec<Version>, Option<Outcome>), Outcome> {
-        let looking_up = inputs.listed().err_into().inspect_ok(|versions| {
+        let listing = async {
+            match first_look.get() {
+                Some(versions) => Ok(versions.clone()),
+                None => inputs.listed().await,
+            }
+        };
+        let looking_up = listing.err_into().inspect_ok(|versions| {
             first_look.get_or_init(|| versions.clone());
             self.checkpoints.set_versions(versions);
             self.listed.send_replace(self.attempt.local_cache.as_ref().map(|_| versions.clone()));

@@ -155,6 +155,22 @@ impl<'a> Inputs<'a> {
         Ok(versions)
     }
 
+    /// If a source is on a file server, lists the inputs, and returns their versions once any further write
+    /// must change those (journal 3842). Nothing may be read before then.
+    pub(super) async fn listed_a_tick_ago(&self) -> Result<Option<Vec<Version>>> {
+        let inputs = self.task.pipeline.leaves().into_iter().zip(&self.task.arrays);
+        let stored = inputs.filter(|(input, array)| {
+            matches!(input.origin, Origin::Source { .. }) && !array.is_constant()
+        });
+        let sources = stored.map(|(_, array)| array.location().clone()).collect();
+        if !self.scope.host().is_any_on_file_server(sources).await? {
+            return Ok(None);
+        }
+        let versions = self.listed().await?;
+        sleep(gridshift_storage::time_to_next_stamp()).await;
+        Ok(Some(versions))
+    }
+
     /// Borrows memory for a bulk listing of the inputs' versions. `None` if the store cannot list
     /// them, they are few enough to need no reservation, or no memory is free.
     fn reserve_for_listing(&self) -> Option<Buffer> {

@@ -10,6 +10,7 @@ pub(crate) mod recent;
 mod revalidate;
 pub(crate) mod server_clock;
 mod stamp;
+pub(crate) mod stamp_tick;
 pub(crate) mod start;
 pub(crate) mod version;
 
@@ -104,6 +105,7 @@ impl FileReader {
     /// A file's version, without its contents. The device number is left out, because a shared file
     /// system has a different one on each machine.
     fn version(&self, key: &str, file: &Stamp) -> io::Result<Version> {
+        stamp_tick::note_stamp(file);
         let pairs = [[file.len as i64, file.inode as i64], file.modified, file.changed];
         let version =
             Version::of(pairs.map(|pair| pair.map(i64::to_le_bytes)).as_flattened().as_flattened());
