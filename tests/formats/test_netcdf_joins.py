@@ -13,7 +13,8 @@ pytestmark = pytest.mark.filterwarnings("ignore")
 
 
 def year(number: int):
-    return weather(4, start=f"{number}-01-01")
+    """The quarters of a year, so that consecutive years leave no gap."""
+    return weather(4, start=f"{number}-01-01", freq="QS")
 
 
 def refusal(cluster, home, *files) -> str:
