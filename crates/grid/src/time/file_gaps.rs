@@ -154,7 +154,7 @@ impl Times {
         let first = self.instant(index - 1) + step;
         let year = self.calendar.period_of(Period::Year, day_of(first));
         let day = (first - self.start_of(Period::Year, year)) / DAY;
-        self.distance_to(index) <= DAY + step * 3 / 2
+        (DAY + step / 2..=DAY + step * 3 / 2).contains(&self.distance_to(index))
             && self.periods_within(Period::Year, year, Period::Day) == 366
             && LEAP_DAYS.contains(&(day as i64))
     }
