@@ -122,7 +122,7 @@ def test_positions_in_variables_with_different_labels_count_the_joined_ones(
 
 def test_a_selection_along_another_dimension_takes_in_the_new_file(tmp_path, cluster):
     add_year(tmp_path, 2011)
-    least = gridshift.source(tmp_path / "*.nc").x.sel(lat=[3.0, 1.0]).min()
+    least = gridshift.source(tmp_path / "*.nc", time_gaps="recurring").x.sel(lat=[3.0, 1.0]).min()
     add_year(tmp_path, 2010)
     assert least.compute(cluster=cluster.location) == 2010
 

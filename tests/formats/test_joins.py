@@ -218,7 +218,9 @@ def test_bounds_that_differ_are_refused(tmp_path, cluster):
 @pytest.mark.parametrize(("year", "status"), [(1583, 0), (1500, 2)])
 def test_the_gregorian_calendars_are_one_since_1582(tmp_path, cluster, year, status):
     for number, calendar in enumerate(["standard", "proleptic_gregorian"]):
-        time = xr.date_range(f"{year + number}", periods=4, freq="QS", calendar=calendar, use_cftime=True)
+        time = xr.date_range(
+            f"{year + number}", periods=4, freq="QS", calendar=calendar, use_cftime=True
+        )
         write_file(EARLY.assign_coords(time=time), tmp_path / f"in/{number}.nc")
     cluster.run(tmp_path / "in", tmp_path / "out", "--by=year", "--reduce=max", status=status)
 

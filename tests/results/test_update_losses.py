@@ -319,7 +319,7 @@ def test_no_file_stands_in_for_another(cluster, tmp_path, is_dated):
         for day in days:
             DATA.isel(time=day, drop=not is_dated).to_netcdf(tmp_path / folder / f"{day}.nc")
         parts = [gridshift.source(tmp_path / folder / f"{day}.nc").t2m for day in days]
-        return gridshift.concat(parts, "time").max("time")
+        return gridshift.concat(parts, "time", time_gaps=None if is_dated else "allow").max("time")
 
     update(cluster, dest := tmp_path / "out", joined([0, 1, 2]))
     check_is_refused(cluster, dest, joined([1, 2, 3]), "0.nc")

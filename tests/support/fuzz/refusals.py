@@ -22,7 +22,7 @@ LISTED = {
     r"which has no coordinate of dates, floats or int64": "along labels of text",
     r"chunk\(.*has times that go backwards": "by period of times that go backwards",
     r"this selects nothing": "a selection of no element",
-    r"has no steps between .* ends and": "A computation across missing files is refused",
+    r"(has no steps between|steps are missing along) .* ends and": "A computation across missing files is refused",
     r"chunk\(.*is not a time axis": "beside a `groupby` along another dimension",
     r"cannot have a coordinate .* of the shape": "the name of a dimension along which it",
     r"a dimension of one part, and another coordinate": "the name of a dimension along which it",
@@ -50,7 +50,7 @@ def is_listed(refusal, program):
     """Whether the manual lists `refusal`. One that states a fact about the data must be true."""
     if "this selects nothing" in refusal and not has_an_empty_part(program):
         return False
-    if "has no steps between" in refusal and not has_uneven_times(program):
+    if " ends and " in refusal and not has_uneven_times(program):
         return False
     dim = re.search(r"does not have the array's labels along '(\w+)'", refusal)
     if dim and not any(dim[1] in {*own.x.dims} - {*own.x.coords} for own in program):
