@@ -22,7 +22,7 @@ LISTED = {
     r"which has no coordinate of dates, floats or int64": "along labels of text",
     r"chunk\(.*has times that go backwards": "by period of times that go backwards",
     r"this selects nothing": "a selection of no element",
-    r"(has no steps between|steps are missing along) .* ends and": "A computation across missing files is refused",
+    r", where .* ends and .* begins": "A computation across missing files is refused",
     r"chunk\(.*is not a time axis": "beside a `groupby` along another dimension",
     r"cannot have a coordinate .* of the shape": "the name of a dimension along which it",
     r"a dimension of one part, and another coordinate": "the name of a dimension along which it",
