@@ -73,8 +73,9 @@ def test_chunks_of_a_markers_length_are_not_seen_in_part(readings):
 
 
 def test_new_values_are_not_seen_under_old_labels(readings):
+    """Other labels are allowed only in chunks of another size."""
     rows = DATA.assign_coords(lat=np.arange(4))
-    check_is_no_mixture(*readings(rows, rows, "--sel=lat=0..1", then=["--sel=lat=2..3"]))
+    check_is_no_mixture(*readings(rows, rows, "--sel=lat=0..1", then=["--sel=lat=1..3"]))
 
 
 @pytest.mark.parametrize(

@@ -181,9 +181,10 @@ def test_its_first_update_notices_a_gap_that_has_moved(cluster, home, steps):
     np.testing.assert_array_equal(gs.open(dest, partial=True).t2m, before.t2m)
 
 
-def test_its_first_update_may_ask_for_other_quantiles(cluster, home):
+def test_its_first_update_takes_other_quantiles_for_other_labels_and_not_for_a_loss(cluster, home):
     request = ("--by=year", "--reduce=quantile:0.1,0.95", "--update")
-    assert cluster.run(source(2000, 2000), home / "quantiles", *request)["state"] == "committed"
+    error = cluster.run(source(2000, 2000), home / "quantiles", *request, status=2)["error"]
+    assert "under the earlier `quantile`" in error
 
 
 def test_it_loses_no_label_that_was_only_counted(cluster, home):

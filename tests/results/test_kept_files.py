@@ -28,13 +28,13 @@ def flip_a_bit(path):
     os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
 
 
-@pytest.mark.parametrize(("name", "edge"), [("out", 2), ("out", 6), ("out.icechunk", 3)])
-def test_an_update_may_change_the_order_of_dimensions(cluster, tmp_path, name, edge):
+@pytest.mark.parametrize("edge", [2, 3, 6])
+def test_an_update_of_a_repository_may_change_the_order_of_dimensions(cluster, tmp_path, edge):
     t2m = gridshift.source(write(DATA, tmp_path / "in", {"time": 100})).t2m
     yearly = t2m.chunk(lat=edge, lon=edge).resample(time="YS").max()
     for order in [("time", "lat", "lon"), ("time", "lon", "lat"), ("lon", "time", "lat")]:
         updated = yearly.transpose(*order).to_zarr(
-            tmp_path / name, mode="update", cluster=cluster.location
+            tmp_path / "out.icechunk", mode="update", cluster=cluster.location
         )
         assert updated.t2m.equals(DATA.t2m.resample(time="YS").max().transpose(*order))
 

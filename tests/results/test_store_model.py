@@ -40,8 +40,10 @@ class Model:
         self.source[day] = DATA.t2m[day] + self.draw.randrange(100)
         self.source[day].to_netcdf(self.home / f"{day:03}.nc")
 
-    def request(self):
+    def request(self, is_whole=True):
         pattern, order = f"{self.home}/*.nc", self.draw.sample(["lat", "lon"], 2)
+        if is_whole and not self.dest.suffix:  # An update of plain Zarr keeps the order.
+            order.sort(reverse=self.is_nested)
         if self.is_nested:
             days = gridshift.open_mfdataset(pattern, combine="nested", concat_dim="time")
         else:
@@ -76,7 +78,7 @@ class Model:
             return
         shutil.rmtree(ones := self.home / "ones", ignore_errors=True)
         xr.ones_like(DATA.isel(time=0, drop=True)).to_zarr(ones)
-        request = self.request() * gridshift.source(ones).t2m
+        request = (self.request() * gridshift.source(ones).t2m).assign_attrs(units="K")
         with Held(ones / "t2m/c/0/0") as held:
             job = request.submit(self.dest, mode="update", cluster=self.cluster.location)
             held.wait_for_reader()
@@ -90,7 +92,7 @@ class Model:
 
     def do_append(self, is_refused=False):
         self.do_grow()
-        if self.write(self.request()[-3:], append_dim="time", is_refused=is_refused):
+        if self.write(self.request(is_whole=False)[-3:], append_dim="time", is_refused=is_refused):
             self.held |= list(self.source.items())[-3:]
             self.is_edited = True
 

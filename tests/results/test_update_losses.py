@@ -352,7 +352,7 @@ def test_an_xarray_operand_is_a_source_too(cluster, tmp_path, is_joined):
 def test_a_window_with_weights_may_slide(cluster, tmp_path):
     t2m = stored(DATA, tmp_path / "in")
     for window in (t2m[:400], t2m[100:500]):
-        update(cluster, tmp_path / "out", window * window.time.dt.days_in_month)
+        update(cluster, tmp_path / "out.icechunk", window * window.time.dt.days_in_month)
 
 
 @pytest.mark.parametrize("encoding", [{}, {"shards": (730, 4, 5)}], ids=["chunks", "shards"])
@@ -507,7 +507,7 @@ def test_a_series_of_xarray_that_is_concatenated_is_a_source_too(cluster, tmp_pa
 def test_a_window_may_slide_along_an_operand_that_lags(cluster, tmp_path):
     t2m, index = stored(DATA, tmp_path / "in"), DATA.t2m.mean(["lat", "lon"])
     for first in (0, 100):
-        update(cluster, tmp_path / "out", t2m[first : first + 400] - index[: first + 390])
+        update(cluster, tmp_path / "out.icechunk", t2m[first : first + 400] - index[: first + 390])
 
 
 @pytest.mark.parametrize("is_killed", [True, False])

@@ -55,7 +55,9 @@ def update(cluster, request, source, dest, mode="update", **options):
 
 @pytest.mark.parametrize("seed", range(len(REQUESTS)))
 def test_random_appends_and_corrections(cluster, tmp_path, seed):
-    draw, dest = random.Random(seed), tmp_path / "out"
+    # Only a repository may give its chunks other labels.
+    slides = list(REQUESTS)[seed] == "the last days"
+    draw, dest = random.Random(seed), tmp_path / ("out.icechunk" if slides else "out")
     steps, steps_a_chunk = draw.randrange(300, 1800), draw.choice([5, 31, 73, 400])
     archive = GrowingArchive(DATA, tmp_path / "in", steps, steps_a_chunk)
     request = list(REQUESTS.values())[seed % len(REQUESTS)]
@@ -67,12 +69,17 @@ def test_random_appends_and_corrections(cluster, tmp_path, seed):
             archive.correct(start := draw.randrange(archive.steps), start + draw.choice([1, 30]))
         if turn == 3:
             request = draw.choice(list(REQUESTS.values()))
-        # Another request may have fewer values at the same labels.
-        update(cluster, request, archive.path, dest, allow_loss=turn == 3)
+        try:
+            # Another request may have fewer values at the same labels.
+            update(cluster, request, archive.path, dest, allow_loss=turn == 3)
+        except errors.DestinationInUse as refusal:
+            if turn < 3 or "has opened it earlier" not in str(refusal):
+                raise
+            update(cluster, request, archive.path, dest, "w")
         update(cluster, request, archive.path, fresh := tmp_path / f"fresh{turn}", "w-")
         xr.testing.assert_identical(gridshift.open(dest), gridshift.open(fresh))
         assert support.gridshift("verify", dest)["complete"]
-    support.gridshift("delete", dest)
+    support.gridshift("delete", dest, *["--force"] * slides)
     assert not dest.exists()
 
 
@@ -206,7 +213,7 @@ def test_new_netcdf_files_cost_only_their_years(cluster, tmp_path):
     [
         ("--reduce=quantile:0.9", "--over=time"),
         ("--by=year", "--reduce=quantile:0.1,0.9"),
-        (*YEARLY, "--sel=time=2011..2012"),
+        (*YEARLY, "--sel=time=2010..2011"),
         (*YEARLY, "--chunks=lat=3"),
         ("--chunks=time=year",),
     ],

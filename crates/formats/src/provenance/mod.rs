@@ -37,7 +37,10 @@ use self::{
 };
 use crate::{
     Catalog, Repository, Result, metadata_format,
-    zarr::write::user_attributes::{UserAttributes, attribute_hashes},
+    zarr::write::{
+        earlier_readers::{self, HeldArray},
+        user_attributes::{UserAttributes, attribute_hashes},
+    },
 };
 
 /// The record that [`ResultMetadata::provenance`] holds.
@@ -53,6 +56,9 @@ struct Provenance {
     /// show that, so the update may then change no value.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     has_unexplained_gap: bool,
+    /// The arrays of earlier revisions that a reader may still hold.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    retired: Vec<HeldArray>,
 }
 
 /// A request that has been planned on its sources.
@@ -132,6 +138,7 @@ impl PlannedResult<'_> {
             first_coverage: None,
             has_unexplained_gap: false,
             attributes: attribute_hashes(&metadata.objects),
+            retired: Vec::new(),
         };
         metadata.provenance = serde_json::to_string(&provenance).expect("it is plain data");
         let Some(dest) = updates else { return Ok(survey.unfinished()) };
@@ -140,7 +147,8 @@ impl PlannedResult<'_> {
         if base.provenance.is_empty() {
             return Ok(survey.unfinished());
         }
-        let last_job = Provenance::parse(&base.provenance, dest)?;
+        let mut last_job = Provenance::parse(&base.provenance, dest)?;
+        let retired = std::mem::take(&mut last_job.retired);
         let lost_attribute = keep_attributes(&base, dest, metadata)?;
         let mut loss = None;
         if !self.allows_loss {
@@ -157,7 +165,12 @@ impl PlannedResult<'_> {
                 (loss, "Restore the source, or accept that with --allow-loss. With --overwrite")
             }
             (None, Some(loss)) => (loss, "With --overwrite"),
-            (None, None) => return Ok(None),
+            (None, None) => {
+                provenance.retired =
+                    earlier_readers::check(dest, &base, retired, &metadata.objects)?;
+                metadata.provenance = serde_json::to_string(&provenance).expect("it is plain data");
+                return Ok(None);
+            }
         };
         Err(refusal(
             dest,

@@ -32,6 +32,8 @@ pub struct UpdateBase {
     pub provenance: String,
     /// The earlier result's documents by key, as users may have edited them. A repository has none here.
     pub documents: Vec<(String, Bytes)>,
+    /// The key and the checksum of each chunk of its coordinates, with the bytes unless they are lost.
+    pub coordinates: Vec<(String, u64, Option<Bytes>)>,
     /// If the result is only partly installed, the revision before it. Users may have edited that since.
     pub outgoing: Option<Box<Self>>,
 }
@@ -166,18 +168,28 @@ impl Destination {
             self.check_is_as_written(&written).await?;
         }
         let (all, staged): (Vec<_>, _) = (written.all().collect(), &staged);
-        let documents = each(&all, CONCURRENT_COMMIT_REQUESTS, |&(key, expected)| async move {
-            let Expected::Document { len, .. } = expected else { return Ok(None) };
-            // A document that has left its staging is at its key.
+        let objects = each(&all, CONCURRENT_COMMIT_REQUESTS, |&(key, expected)| async move {
+            let (Expected::Document { len, .. } | Expected::File { len, .. }) = expected else {
+                return Ok(None);
+            };
+            // An object that has left its staging is at its key.
             for place in staged.get(key).into_iter().chain([&self.final_key(key)?]) {
                 if let Some(bytes) = self.client.read(place, self.max_document_bytes(len)).await? {
-                    return Ok(Some((key.to_owned(), bytes)));
+                    return Ok(Some(bytes));
                 }
             }
             Ok(None)
         });
-        let documents = documents.await?.into_iter().flatten().collect();
-        Ok(UpdateBase { provenance, documents, outgoing: None })
+        let mut base = UpdateBase { provenance, ..UpdateBase::default() };
+        for (&(key, expected), bytes) in all.iter().zip(objects.await?) {
+            if let Expected::File { checksum, .. } = expected {
+                let intact = bytes.filter(|bytes| xxh3_64(bytes) == checksum);
+                base.coordinates.push((key.into(), checksum, intact));
+            } else {
+                base.documents.extend(bytes.map(|bytes| (key.into(), bytes)));
+            }
+        }
+        Ok(base)
     }
 
     /// Where each object of the metadata of `revision` waits until it is installed.

@@ -1,13 +1,15 @@
 //! What an update of a result would compute, and why.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use gridshift_formats::{Catalog, ChunkLookups, PlannedResult, open_catalog, request_hash};
+use gridshift_formats::{
+    Catalog, ChunkLookups, PlannedResult, open_catalog, request_hash, result_metadata,
+};
 use gridshift_plan::{LogicalPlan, PhysicalPlan};
 use gridshift_scheduler::JobPlan;
 use gridshift_shuffle::{Task, TaskPlan};
 use gridshift_storage::{
-    Location, ReadAccess, RecentSince, ResultMetadata, StoreProvider, VersionDigest,
-    WithRecentFiles, panics::spawn_blocking,
+    Location, ReadAccess, RecentSince, StoreProvider, VersionDigest, WithRecentFiles,
+    panics::spawn_blocking,
 };
 use serde::Serialize;
 
@@ -64,7 +66,8 @@ pub async fn estimate_update(
         tables,
         allows_loss: false,
     };
-    let (metadata, mut lookups) = (&mut ResultMetadata::default(), Some(ChunkLookups::default()));
+    let metadata = &mut result_metadata(&*catalog, &plan.physical, source).await?;
+    let mut lookups = Some(ChunkLookups::default());
     while let Some(known) = lookups {
         lookups =
             Box::pin(planned.record_provenance(stores, metadata, Some(result), known)).await?;

@@ -364,6 +364,17 @@ fn object_at(document: Attributes, pointer: &str) -> Option<Attributes> {
     Value::from(document).pointer_mut(pointer)?.as_object_mut().map(std::mem::take)
 }
 
+/// The `document` of an array that this engine has written, in either format, as zarrs can decode its chunks.
+pub(crate) fn parse_array(mut document: Attributes) -> Option<ArrayMetadata> {
+    codecs::normalize(&mut document);
+    data_type::as_stored(&mut document);
+    let mut metadata = serde_json::from_value(document.into()).ok()?;
+    if let ArrayMetadata::V2(v2) = &mut metadata {
+        simplify(v2);
+    }
+    Some(metadata)
+}
+
 /// Rewrites what zarr-python writes and zarrs rejects, without changing what is read.
 fn simplify(array: &mut ArrayMetadataV2) {
     if array.dtype.to_string().get(1..2) == Some("U") && array.fill_value.is_null() {

@@ -29,4 +29,5 @@ pub(crate) use self::{
     placed_array::PlacedArray,
     region::Place,
 };
+pub(super) use self::{chunks::numeric_type, metadata::parse_array};
 pub use self::{descriptor::ZarrArray, extended_files::extended_files};

@@ -18,6 +18,7 @@ mod conversion;
 pub(crate) mod coordinates;
 mod decode;
 pub(crate) mod document;
+pub(crate) mod earlier_readers;
 pub(crate) mod encoder;
 pub(crate) mod format;
 #[cfg(test)]

@@ -105,20 +105,21 @@ fn shows_absence(array: &ZarrOutput<'_>, document: &Value) -> bool {
     else {
         return false;
     };
-    // As a date, the least int64 is NaT.
-    if *fill == i64::MIN && holds_dates(attributes) {
-        return true;
-    }
     // cftime decodes a missing date as the epoch. A reduction that could meet that is refused.
     if (array.is_rechunk || array.is_v2) && holds_dates(attributes) {
-        return false;
+        return *fill == i64::MIN;
     }
+    array.stored_type().is_float() || masks_fill_value(fill, attributes)
+}
+
+/// Whether xarray takes the number `fill` for missing in an array with these `attributes`.
+pub(super) fn masks_fill_value(fill: &Value, attributes: &Attributes) -> bool {
     let masks = |key: &str| match attributes.get(key) {
         Some(Value::Array(masks)) => masks.iter().any(|mask| mask.as_f64() == fill.as_f64()),
         mask => mask.is_some_and(|mask| mask.as_f64() == fill.as_f64()),
     };
-    // xarray applies `_Unsigned` to the values, and not to a `missing_value`.
-    array.stored_type().is_float()
+    // As a date, the least int64 is NaT. xarray applies `_Unsigned` to the values, and not to a `missing_value`.
+    *fill == i64::MIN && holds_dates(attributes)
         || masks("_FillValue")
         || (masks("missing_value") && !attributes.contains_key("_Unsigned"))
 }
