@@ -322,8 +322,7 @@ def test_the_marker_of_a_killed_deletion_spares_later_results(s3, source, pool):
             refused = gridshift("run", source, url, *OLD, env=s3.env, status=1)
         assert stalled.result() == {412}
     assert "earlier bytes of t2m/c/0/0/0" in refused["error"]
-    for guard in files(s3.path(url) / "__gridshift/guard"):
-        os.utime(guard, (1, 1))
+    gridshift("delete", url, "--force", env=s3.env)
     gridshift("run", source, url, *OLD, env=s3.env)
     assert_holds(s3.path(url), OLD)
 
@@ -355,7 +354,6 @@ def test_the_stalled_marker_of_a_second_deleter_spares_later_results(
     assert any(b'"t2m/c/0/0/0"' in guard.read_bytes() for guard in guards)
 
 
-@pytest.mark.xfail(reason="it looks like a marker that was aborted", raises=AssertionError)
 def test_a_marker_that_stalls_for_over_15_minutes_spares_later_results(s3, source, pool):
     gridshift("run", source, url := f"{s3.bucket()}/out.zarr", *OLD, env=s3.env)
     with stalled_completion(s3, url, pool, functools.partial(gridshift, "delete", url)):
@@ -365,7 +363,6 @@ def test_a_marker_that_stalls_for_over_15_minutes_spares_later_results(s3, sourc
     assert rerun["state"] != "committed" or gridshift("verify", url, env=s3.env)
 
 
-@pytest.mark.xfail(reason="only the killed deleter learns of the stall", raises=AssertionError)
 def test_a_marker_that_stalls_as_a_second_deleter_is_killed_spares_later_results(s3, source, pool):
     gridshift("run", source, url := f"{s3.bucket()}/out.zarr", *OLD, env=s3.env)
     key = r"/out\.zarr/t2m/c/0/0/0"

@@ -137,7 +137,7 @@ def test_an_attribute_that_is_set_just_before_its_document_is_replaced_stays(sou
     assert zarr.open_array(dest / "t2m").attrs["status"] == "checked"
 
 
-def test_a_killed_overwrite_is_finished_after_its_uploads_have_expired(s3, source):
+def test_a_killed_overwrite_is_finished_by_force_after_its_uploads_have_expired(s3, source):
     gridshift("run", source, url := f"{s3.bucket()}/out.zarr", *MIN, env=s3.env)
     overwrite, bucket = ("run", source, url, *MIN, "--overwrite"), url.split("/")[2]
     with Gate(s3, completion_of(r"/out\.zarr/t2m/c/")) as gate:
@@ -148,6 +148,9 @@ def test_a_killed_overwrite_is_finished_after_its_uploads_have_expired(s3, sourc
         )
     (record,) = s3.path(url).glob("__gridshift/*/markers/*")
     os.utime(record, (1, 1))
+    # No request tells those uploads from ones that the server is still completing.
+    assert "delete --force" in gridshift(*overwrite, env=s3.env, status=1)["error"]
+    gridshift("delete", url, "--force", env=s3.env)
     gridshift(*overwrite, env=s3.env)
     assert gs.open(s3.path(url)).t2m.equals(YEARS.min())
 

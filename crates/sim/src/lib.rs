@@ -35,9 +35,9 @@ mod world;
 
 pub use checks::auditor::{Promise, Violation};
 pub use dest_reuse::{
-    DestReuseReport, StallAnswer, edit_dest, reuse_dest, reuse_dest_after_doubled_write,
-    reuse_dest_during_stalls, reuse_stalling_dest, share_repository, undo_stalled_update,
-    update_dest,
+    DestReuseReport, StallAnswer, edit_dest, rerun_during_stalled_deletion, restore_during_update,
+    reuse_dest, reuse_dest_after_doubled_write, reuse_dest_during_stalls, reuse_stalling_dest,
+    share_repository, undo_stalled_update, update_dest,
 };
 pub use run::{RunReport, Sweep, run, run_watching_the_end, sweep};
 pub use scenario::faults::{Fault, FaultKind, FaultPhase, FaultTarget, Trigger};

@@ -28,7 +28,7 @@ pub use self::{
     edits::edit_dest,
     repository::share_repository,
     store::StallAnswer,
-    updates::{undo_stalled_update, update_dest},
+    updates::{restore_during_update, undo_stalled_update, update_dest},
 };
 use crate::{Promise, Violation};
 
@@ -154,6 +154,38 @@ pub fn reuse_dest_after_doubled_write(is_s3: bool, answer: StallAnswer) -> DestR
         let reused = Box::pin(reused).await;
         let is_done = matches!(reused, Ok(true));
         folder.store.checker().check(Promise::Liveness, is_done, || format!("{reused:?}"));
+    })
+}
+
+/// On S3, a deletion's marker stalls for an hour. Half-way, the same request would bring back the bytes that it
+/// replaces. A deleter that `is_killed` leaves the marker to the next one, which begins only then.
+pub fn rerun_during_stalled_deletion(is_killed: bool) -> DestReuseReport {
+    Folder::simulate(StoreKind::S3, 0, async |folder: &Folder| {
+        folder.store.calm();
+        let dest = folder.child(DEST);
+        let steps = async {
+            run_job(&dest, 1, 1).await?;
+            folder.store.plan_stall("x/c/0", StallAnswer::Reset);
+            let stall_begins = async {
+                while folder.store.shared().planned_stall.lock().is_some() {
+                    sleep(Duration::from_millis(1)).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = stall_begins, if is_killed => {}
+                deleted = dest.delete(u64::MAX, &Format) => { deleted?; }
+            }
+            sleep(PLANNED_STALL / 2).await;
+            dest.delete(u64::MAX, &Format).await?;
+            let rerun = run_job(&dest, 1, 2).await;
+            sleep(PLANNED_STALL).await;
+            dest.delete_by_force(&Format).await?;
+            Ok(updates::is_refused_for_a_stall(&rerun) && run_job(&dest, 1, 3).await?)
+        };
+        let outcome: Result<bool> = Box::pin(steps).await;
+        let is_done = matches!(outcome, Ok(true));
+        folder.store.checker().check(Promise::Liveness, is_done, || format!("{outcome:?}"));
     })
 }
 

@@ -13,6 +13,7 @@ use gridshift_storage::{
     Claim, Destination, Error, Manifest, ManifestLimits, MetadataFormat, RecentSince, Result,
     ResultFile, ResultMetadata, Slot, Version, VersionDigest,
 };
+use object_store::ObjectStoreExt;
 use tokio::time::{sleep, timeout};
 
 pub(super) use self::checker::RevisionChecker;
@@ -78,7 +79,60 @@ pub fn undo_stalled_update(key: &str, is_deleted: bool, answer: StallAnswer) -> 
     })
 }
 
-fn is_refused_for_a_stall<T>(outcome: &Result<T>) -> bool {
+/// DEST is restored from a backup at any moment of an update, and a second update gets the same generation.
+pub fn restore_during_update(seed: u64) -> DestReuseReport {
+    Folder::simulate(StoreKind::Gcs, seed, async |folder: &Folder| {
+        folder.store.calm();
+        // Each update changes all three chunks.
+        let dest = folder.child(DEST);
+        let [old, first, second] =
+            [0b0000, 0b1111, 0b0111].map(|own| Archive((4 << MAX_LEN) + own));
+        let update = async |archive: Archive, job, pauses: [u64; 3]| {
+            let (metadata, may_take_over) = (archive.metadata(), || async { Ok::<_, Error>(()) });
+            let claim =
+                dest.claim_update(archive.0.into(), &metadata, job, &Growing, may_take_over);
+            let (claim, dest) = (Claim { job: Some(job), ..claim.await? }, &dest);
+            let leaders = (0..).zip(pauses).map(|(index, pause_s)| {
+                archive.lead(dest, (claim, job), index, Duration::from_secs(pause_s))
+            });
+            // A leader does not learn at once that another has failed.
+            join_all(leaders).await.into_iter().collect::<Result<()>>()?;
+            dest.close(claim, &Growing).await?;
+            dest.publish_revision(claim, &Growing).await
+        };
+        let pauses = |least| [0; 3].map(|_| least + folder.store.draw(100));
+        let steps = async {
+            old.run(&dest, 1, false).await?;
+            let backup = dest.objects().await?;
+            let restored = async {
+                sleep(Duration::from_secs(10)).await;
+                for added in dest.objects().await?.iter().filter(|own| !backup.contains(own)) {
+                    folder.store.delete(&format!("{DEST}/{}", added.0).into()).await.ok();
+                }
+                update(second, 3, pauses(0)).await
+            };
+            let (_, outcome) =
+                futures::join!(Box::pin(update(first, 2, pauses(20))), Box::pin(restored));
+            if outcome.is_err() {
+                folder.store.checker().report.refusals += 1;
+                update(second, 4, [0; 3]).await?;
+            }
+            for (key, bytes) in second.result() {
+                if dest.document(&key).await? != Some(bytes) {
+                    return Ok(false);
+                }
+            }
+            Ok(dest.verify(true, &Growing).await?.complete)
+        };
+        // The checker of plain results would take each replaced file for a fault.
+        folder.store.checker().revisions = Some(RevisionChecker::default());
+        let outcome: Result<bool> = Box::pin(steps).await;
+        let is_whole = matches!(outcome, Ok(true));
+        folder.store.checker().check(Promise::HonestSuccess, is_whole, || format!("{outcome:?}"));
+    })
+}
+
+pub(super) fn is_refused_for_a_stall<T>(outcome: &Result<T>) -> bool {
     matches!(outcome, Err(Error::Occupied { problem, .. }) if problem.contains("earlier bytes"))
 }
 
@@ -140,7 +194,8 @@ impl Archive {
         } else {
             dest.claim(hash, &metadata, job, &Growing).await?
         };
-        try_join_all((0..self.len()).map(|index| self.lead(dest, claim, job, index))).await?;
+        let lead = |index| self.lead(dest, (claim, job), index, Duration::ZERO);
+        try_join_all((0..self.len()).map(lead)).await?;
         let manifests = dest.close(claim, &Growing).await?;
         if manifests.len() as u64 != self.len() {
             return Ok(None);
@@ -149,8 +204,14 @@ impl Archive {
         Ok(Some(manifests.iter().filter(|manifest| manifest.job == job).count()))
     }
 
-    /// The steps of the leader of one sub-shuffle.
-    async fn lead(self, dest: &Destination, claim: Claim, job: u64, index: u64) -> Result<()> {
+    /// The steps of the leader of one sub-shuffle, which takes `computing` for its chunk.
+    async fn lead(
+        self,
+        dest: &Destination,
+        (claim, job): (Claim, u64),
+        index: u64,
+        computing: Duration,
+    ) -> Result<()> {
         if let Slot::Committed(committed) = dest.open(claim, index).await? {
             return dest.publish(&committed).await;
         }
@@ -163,6 +224,9 @@ impl Archive {
             && earlier.manifest.versions == versions
         {
             return dest.publish(&dest.commit_earlier(claim, earlier).await?).await;
+        }
+        if !computing.is_zero() {
+            sleep(computing).await;
         }
         let (key, bytes) = self.chunk(index);
         let files = vec![dest.stage(claim, index, job, ResultFile::new(key, bytes)).await?];

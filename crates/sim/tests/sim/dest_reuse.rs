@@ -2,9 +2,9 @@
 //! arrive late or twice.
 
 use gridshift_sim::{
-    DestReuseReport, StallAnswer, edit_dest, reuse_dest, reuse_dest_after_doubled_write,
-    reuse_dest_during_stalls, reuse_stalling_dest, share_repository, undo_stalled_update,
-    update_dest,
+    DestReuseReport, StallAnswer, edit_dest, rerun_during_stalled_deletion, restore_during_update,
+    reuse_dest, reuse_dest_after_doubled_write, reuse_dest_during_stalls, reuse_stalling_dest,
+    share_repository, undo_stalled_update, update_dest,
 };
 use rayon::prelude::*;
 
@@ -74,6 +74,20 @@ fn a_key_never_gets_back_the_bytes_that_a_stalled_write_replaces() {
             }
         }
     }
+}
+
+#[test]
+fn the_guard_of_a_stalled_deletion_does_not_expire() {
+    for is_killed in [false, true] {
+        checked(0, rerun_during_stalled_deletion(is_killed));
+    }
+}
+
+#[test]
+fn no_job_from_before_a_restore_enters_a_later_update() {
+    let run = |seed| checked(seed, restore_during_update(seed)).refusals;
+    let refused: usize = (0..200).into_par_iter().map(run).sum();
+    assert!((20..190).contains(&refused), "{refused} second updates met the first one's manifest");
 }
 
 #[test]

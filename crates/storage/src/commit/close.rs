@@ -74,7 +74,7 @@ impl Destination {
         let concurrency = concurrency_share(slots.len().min(at_once));
         let first_damage = &Mutex::new(None);
         let finished = each(&slots, at_once, |slot| {
-            let finished = self.finish(*slot, limits, unswept.contains(slot), concurrency);
+            let finished = self.finish(claim, *slot, unswept.contains(slot), concurrency);
             finished.map(|outcome| match outcome {
                 Err(error) if !error.is_transient() => {
                     first_damage.lock().get_or_insert(error);
@@ -246,18 +246,25 @@ impl Destination {
         Ok(())
     }
 
-    /// Makes sure that a slot's manifest is published, and returns its summary.
+    /// Makes sure that a slot's manifest is published, and returns its summary. An update accepts only the
+    /// manifests that its own job has put there (journal 3823).
     async fn finish(
         &self,
+        claim: Claim,
         slot: SlotId,
-        limits: &ManifestLimits,
         unswept: bool,
         concurrency: usize,
     ) -> Result<Option<ManifestSummary>> {
-        let _room = self.closing.reserve(limits.max_manifest_bytes()).await;
-        let Some(committed) = self.read_slot(slot, limits).await?.committed() else {
+        let _room = self.closing.reserve(claim.limits.max_manifest_bytes()).await;
+        let Some(committed) = self.committed_in(slot, &claim.limits).await? else {
             return Ok(None);
         };
+        let jobs = claim.job.zip(committed.filled_by).filter(|_| claim.is_update());
+        if jobs.is_some_and(|(ours, theirs)| ours != theirs) {
+            return Err(self.unfinished(
+                "a job from before the result was restored has written into it, and nothing was replaced",
+            ));
+        }
         if unswept {
             self.publish_by(&committed, concurrency).await?;
         } else {

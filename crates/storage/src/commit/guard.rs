@@ -9,7 +9,7 @@
 //! (journal 1925).
 //!
 //! A guard is the record of a batch of uploads that [were never settled](super::client::place). It belongs
-//! to no claim, and only a forced deletion removes it.
+//! to no claim and never expires: only a forced deletion removes it.
 
 use std::collections::BTreeSet;
 
@@ -20,7 +20,6 @@ use super::{
     client::{CONCURRENT_COMMIT_REQUESTS, DELETE_BATCH, each},
     ownership::{Expected, Found, Target},
     records::layout,
-    stalled_markers::GUARD_PREFIX,
 };
 use crate::{Error, Result};
 
@@ -86,15 +85,7 @@ impl Destination {
         }
         for guard in self.guards().await? {
             if let Some((key, _)) = self.client.replacements(&guard, files).await?.pop() {
-                if !guard.filename().is_some_and(|name| name.starts_with(GUARD_PREFIX)) {
-                    return Err(self.revived(&guard, &key));
-                }
-                if self.client.is_recent(&guard).await? {
-                    return Err(self.occupied(format!(
-                        "cannot get the earlier bytes of {key} back yet: its server may still carry out \
-                         their deletion\n  Run the same command again in 15 minutes."
-                    )));
-                }
+                return Err(self.revived(&guard, &key));
             }
         }
         Ok(())
@@ -117,7 +108,7 @@ impl Destination {
         self.occupied(format!(
             "cannot get the earlier bytes of {key} back: its server may still carry out a write \
              that replaces them\n  Choose another DEST. Or, once that write cannot arrive, remove \
-             {record} there."
+             {record} there. In a DEST that holds no result, `gridshift delete --force` does that."
         ))
     }
 }

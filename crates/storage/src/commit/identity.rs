@@ -36,6 +36,9 @@ pub(super) struct WithIdentities<'a> {
     pub manifest: &'a Manifest,
     #[serde(skip_serializing_if = "<[Identity]>::is_empty")]
     pub identities: &'a [Identity],
+    /// In an update, the job that has filled the slot. A restored DEST gives a slot's name out again.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub filled_by: Option<u64>,
 }
 
 /// What [`WithIdentities`] adds to a manifest.
@@ -43,6 +46,7 @@ pub(super) struct WithIdentities<'a> {
 pub(super) struct Identities {
     #[serde(default)]
     pub identities: Vec<Identity>,
+    pub filled_by: Option<u64>,
 }
 
 /// A hash of the `ETag` of `file`. On a file system that holds its inode, modification time and length.

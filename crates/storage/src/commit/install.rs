@@ -164,7 +164,9 @@ impl Destination {
 
     async fn commit_revision(&self, claim: Claim, base: Revision) -> Result<()> {
         let later = layout::generation(claim.id, claim.generation + 1);
-        if self.client.len(&later).await?.is_some() {
+        let is_ours =
+            async { if claim.job.is_some() { self.check_is_ours(claim).await } else { Ok(()) } };
+        if futures::try_join!(self.client.len(&later), is_ours)?.0.is_some() {
             return Err(self.fenced(Fence::Superseded));
         }
         if self.create_record(&layout::next(base), &claim.revision).await? != claim.revision {

@@ -228,7 +228,7 @@ impl Destination {
             *outcome == Outcome::InDoubt || *outcome == Outcome::Refused && doubts_refusals
         });
         let doubtful = doubtful.map(|(marker, _)| marker.clone()).collect();
-        let guarded = self.guard_stalled(Some(&record), doubtful).await?;
+        let guarded = self.guard_stalled(&record, doubtful).await?;
         self.client.forget_uploads(Some(record)).await.map(|()| guarded)
     }
 

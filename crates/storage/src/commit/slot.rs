@@ -40,6 +40,8 @@ pub struct Committed {
     pub(super) manifest: Box<Manifest>,
     /// See [`WithIdentities`].
     pub(super) identities: Vec<Identity>,
+    /// See [`WithIdentities::filled_by`].
+    pub(super) filled_by: Option<u64>,
     /// Whether this process has just written the manifest.
     pub(super) is_new: bool,
 }
@@ -255,8 +257,12 @@ impl Destination {
         mut identities: Vec<Identity>,
     ) -> Result<Committed> {
         let slot = SlotId::new(claim, manifest.sub_shuffle);
-        let ours =
-            envelope::encode(&WithIdentities { manifest: &manifest, identities: &identities });
+        let filled_by = claim.job.filter(|_| claim.is_update());
+        let ours = envelope::encode(&WithIdentities {
+            manifest: &manifest,
+            identities: &identities,
+            filled_by,
+        });
         let (limits, max_bytes) = (&claim.limits, claim.limits.max_manifest_bytes());
         if !limits.allow(&manifest) || ours.len() as u64 > max_bytes {
             // Nobody would read it back, so the sub-shuffle could never be published.
@@ -265,7 +271,13 @@ impl Destination {
         let theirs = self.client.create_or_read(&slot.record(), &ours, max_bytes).await?;
         let Some(held) = theirs.filter(|held| *held != ours) else {
             self.date(&slot.record(), &mut identities).await?;
-            return Ok(Committed { slot, manifest: manifest.into(), identities, is_new: true });
+            return Ok(Committed {
+                slot,
+                manifest: manifest.into(),
+                identities,
+                filled_by,
+                is_new: true,
+            });
         };
         match self.interpret(slot, limits, &held)?.committed() {
             Some(committed) => Ok(committed),
@@ -369,11 +381,12 @@ impl Destination {
         if !manifest.references.is_empty() && self.repository().is_none() {
             return Err(self.occupied("is a repository, whose name must end in .icechunk".into()));
         }
-        let Identities { identities } = self.client.decode(&slot.record(), held)?;
+        let Identities { identities, filled_by } = self.client.decode(&slot.record(), held)?;
         Ok(SlotContent::Manifest(Committed {
             slot,
             manifest: manifest.into(),
             identities,
+            filled_by,
             is_new: false,
         }))
     }

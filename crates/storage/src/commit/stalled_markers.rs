@@ -9,18 +9,19 @@
 //! ```
 //!
 //! Of two deleters, at least one sees the other's record (journal 3005).
+//!
+//! **Invariant.** A record stays until each of its markers is known to be aborted, has arrived, or has a guard.
+//! No request tells a stalled marker from one that somebody else has aborted, so that one gets a guard too
+//! (journal 3822).
 
-use std::{
-    collections::BTreeSet,
-    sync::atomic::{AtomicUsize, Ordering::SeqCst},
-};
+use std::collections::BTreeSet;
 
 use object_store::{ObjectMeta, PutMode, path::Path};
 use serde::{Deserialize, Serialize};
 
 use super::{
     Destination,
-    client::{CONCURRENT_COMMIT_REQUESTS, DELETE_BATCH, each, found, place::RecordedUpload},
+    client::{CONCURRENT_COMMIT_REQUESTS, DELETE_BATCH, each, place::RecordedUpload},
     pending::{SETTLE_POLL_INTERVAL, SETTLE_POLLS},
     records::{envelope, layout},
 };
@@ -28,10 +29,6 @@ use crate::{Result, Upload};
 
 /// The largest record that is read. It has room for a batch of deletes with the longest keys.
 const MAX_RECORD_BYTES: u64 = 2 << 20;
-
-/// How the name of a marker's guard begins. An aborted marker looks like a stalled one, so such a guard refuses
-/// a file only while it is recent.
-pub(super) const GUARD_PREFIX: &str = "markers-";
 
 /// The upload of a marker, and the file that it is to replace.
 #[derive(Clone, Serialize, Deserialize)]
@@ -95,32 +92,14 @@ impl Destination {
         }
         let bytes = self.client.read(&record, MAX_RECORD_BYTES).await?.unwrap_or_default();
         let markers: Vec<SentMarker> = envelope::decode(&bytes).unwrap_or_default();
-        let guarded = &self.guard_stalled(Some(&record), markers.clone()).await?;
-        let is_ours_to_settle = self.client.is_recent(&record).await?;
-        // An aborted marker looks like a stalled one, so its record goes first.
-        self.client.forget_uploads(Some(record)).await?;
-        if !is_ours_to_settle {
-            return Ok(guarded.clone());
-        }
         let ended = each(&markers, CONCURRENT_COMMIT_REQUESTS, |marker| async move {
-            let key = self.final_key(&marker.key)?;
-            let has_ended =
-                !guarded.contains(&key) && self.is_too_late_to_abort(&key, marker).await?;
-            Ok(has_ended.then(|| marker.clone()))
+            let is_revoked =
+                self.client.abort_one(&self.final_key(&marker.key)?, &marker.upload).await?;
+            Ok((!is_revoked).then(|| marker.clone()))
         });
-        let begun_since = ended.await?.into_iter().flatten().collect();
-        Ok(&self.guard_stalled(None, begun_since).await? | guarded)
-    }
-
-    /// Aborts `marker`, and returns whether its upload had ended by the first attempt.
-    async fn is_too_late_to_abort(&self, key: &Path, marker: &SentMarker) -> Result<bool> {
-        let (bucket, attempts) = (&self.client.bucket, AtomicUsize::new(0));
-        let abort = || async {
-            attempts.fetch_add(1, SeqCst);
-            found(bucket.writes.abort(&bucket.key(key), &marker.upload).await)
-        };
-        let aborted = self.client.retry("abort an upload to", key, 0, abort).await?;
-        Ok(aborted.is_none() && attempts.into_inner() == 1)
+        let ended = ended.await?.into_iter().flatten().collect();
+        let guarded = self.guard_stalled(&record, ended).await?;
+        self.client.forget_uploads(Some(record)).await.map(|()| guarded)
     }
 
     /// The records of markers under `claim`, but for `own`.
@@ -135,11 +114,11 @@ impl Destination {
         self.client.first_keys(&records_of(claim), DELETE_BATCH, |key| Some(key) != own).await
     }
 
-    /// Guards and returns the keys of those `markers` that keep stalling for a few seconds, unless they have a
-    /// `record` that goes meanwhile.
+    /// Guards and returns the keys of those `markers` that keep stalling for a few seconds, unless their
+    /// `record` goes meanwhile.
     pub(super) async fn guard_stalled(
         &self,
-        record: Option<&Path>,
+        record: &Path,
         markers: Vec<SentMarker>,
     ) -> Result<BTreeSet<Path>> {
         let guards = each(&markers, CONCURRENT_COMMIT_REQUESTS, |marker| async move {
@@ -158,17 +137,11 @@ impl Destination {
             Ok(Some((key, upload)))
         });
         let (keys, uploads): (BTreeSet<_>, Vec<_>) = guards.await?.into_iter().flatten().unzip();
-        // Whoever has removed the record has settled its markers, and may have aborted them since. The
-        // uploads of an old record may have been aborted by a lifecycle rule.
-        if uploads.is_empty() {
-            return Ok(keys);
-        }
-        if let Some(record) = record
-            && !self.client.is_recent(record).await?
-        {
+        // Whoever has removed the record has settled its markers.
+        if uploads.is_empty() || self.client.len(record).await?.is_none() {
             return Ok(BTreeSet::new());
         }
-        let guard = layout::guards().join(format!("{GUARD_PREFIX}{:016x}", rand::random::<u64>()));
+        let guard = layout::guards().join(format!("markers-{:016x}", rand::random::<u64>()));
         self.client.write(&guard, envelope::encode(&uploads)).await.map(|()| keys)
     }
 
