@@ -1,11 +1,14 @@
 """An edit vouches only for the files that it has checked."""
 
+import re
+
 import numpy as np
 import pytest
 import xarray as xr
 import zarr
 
 import gridshift as gs
+from gridshift.errors import RequestRefused
 from support import gridshift, tree_hashes
 from support.data.archives import weather, write
 
@@ -102,6 +105,21 @@ def test_attributes_that_a_user_has_added_stay_and_so_does_the_result(edit, path
     zarr.consolidate_metadata(path)
     assert edit(14, 30, append_dim="time").t2m.comment == "checked"
     gridshift("verify", path)
+
+
+@pytest.mark.parametrize("names", [["t2m"], ["time"], ["t2m", "time"]], ids=str)
+def test_an_append_says_how_to_restore_a_shape_that_another_program_has_undone(edit, path, names):
+    arrays = [zarr.open_array(path / name) for name in names]
+    edit(14, 20, append_dim="time")
+    for array in arrays:
+        array.attrs["comment"] = "checked"
+    for name in names:
+        shape = (20, *DATA[name].shape[1:])
+        with pytest.raises(RequestRefused, match=re.escape(f"path={name!r}).resize({shape})")):
+            edit(20, 30, append_dim="time")
+        zarr.open_array(path, path=name).resize(shape)
+    edit(20, 30, append_dim="time")
+    assert xr.open_zarr(path).t2m.equals(DATA.t2m)
 
 
 @pytest.mark.xfail(reason="other programs write plain Zarr unconditionally", raises=AssertionError)

@@ -14,6 +14,7 @@ from zarr.abc.store import Store
 from gridshift.edit.coding import Coding
 from gridshift.edit.links import BOUNDS, LABELS, all_linked, names_in_store
 from gridshift.edit.patch import read_document
+from gridshift.edit.recovery import check_no_array_is_short, consolidated_shapes
 from gridshift.errors import RequestRefused
 from gridshift.result.dates import CFTIME_FILL
 from gridshift.result.store import DATE_KEYS, StoredResult
@@ -41,7 +42,15 @@ class Opened:
                 '  Bring it up to date with mode="update".'
             )
         with warnings.catch_warnings(action="ignore"):  # Of folders that are no Zarr nodes.
-            return cls(store, xr.open_zarr(store, chunks=None, consolidated=False, decode_cf=False))
+            try:
+                stored = xr.open_zarr(store, chunks=None, consolidated=False, decode_cf=False)
+            except ValueError:
+                check_no_array_is_short(store)
+                raise
+        listed = consolidated_shapes(store).items()
+        if any(name in stored and list(stored[name].shape) != shape for name, shape in listed):
+            check_no_array_is_short(store)
+        return cls(store, stored)
 
     @classmethod
     def result(cls, store: Store) -> Opened:

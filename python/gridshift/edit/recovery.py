@@ -11,6 +11,7 @@ from typing import Any
 from zarr.abc.store import Store
 
 from gridshift.edit.patch import DOCUMENTS, Patch, names_in, read_document
+from gridshift.errors import RequestRefused
 
 ONLY_VALUES = "It changes only values."
 """The second line of the description of an edit that is whole without its documents."""
@@ -87,6 +88,33 @@ def _arrays(
             if zarr_format == 2:
                 dims = (read_document(store, f"{name}/.zattrs") or {}).get("_ARRAY_DIMENSIONS", ())
             yield key, dims, array["shape"]
+
+
+def consolidated_shapes(store: Store) -> dict[str, list[int]]:
+    """The shape of each array of the root, as its consolidated metadata has it."""
+    root = read_document(store, "zarr.json")
+    holder = root.get("consolidated_metadata") if root else read_document(store, ".zmetadata")
+    copies = (holder or {}).get("metadata", {}).items()
+    return {key.removesuffix("/.zarray"): own["shape"] for key, own in copies if "shape" in own}
+
+
+def check_no_array_is_short(store: Store) -> None:
+    """Refuses a store in which another program has put back a shape from before an append."""
+    listed, sizes = consolidated_shapes(store), dict[str, int]()
+    found = _arrays(store, 3 if read_document(store, "zarr.json") else 2)
+    arrays = {key.partition("/")[0]: (dims, list(shape)) for key, dims, shape in found if dims}
+    for name, (dims, shape) in arrays.items():
+        for dim, size in (*zip(dims, shape), *zip(dims, listed.get(name, ()))):  # noqa: B905
+            sizes[dim] = max(size, sizes.get(dim, 0))
+    for name, (dims, shape) in sorted(arrays.items()):
+        if None not in dims and (whole := [sizes[dim] for dim in dims]) != shape:
+            raise RequestRefused(
+                f"the store's {name} has the shape {tuple(shape)}, and its other metadata calls "
+                f"for {tuple(whole)}. Nothing was written.\n  If a program that opened the array "
+                "before an append has since set an attribute, the values are still there: "
+                f"zarr.open_array(STORE, path={name!r}).resize({tuple(whole)}) brings them back. "
+                "If it was shortened on purpose, shorten the other arrays too, and consolidate."
+            )
 
 
 def complete_documents(patch: Patch, zarr_format: int) -> None:
