@@ -3,6 +3,7 @@
 import json
 import math
 import os
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -12,6 +13,7 @@ import zarr
 import gridshift as gs
 from support import gridshift, wait_until
 from support.data.archives import weather, write
+from support.faults import Gate, completion_of
 
 DATA = weather(12, (3, 4))
 EARLY = "--isel=time=0:4"
@@ -129,18 +131,83 @@ def test_a_hidden_result_does_not_become_a_group(cluster, source, root):
     assert not list(zarr.open_consolidated(root)["daily"].group_keys())
 
 
-def test_a_root_that_cannot_be_written_is_named(cluster, source, root):
-    cluster.run(source, root / "daily", EARLY)
+@pytest.mark.parametrize("how", ["--update", "--overwrite", "delete", "append"])
+def test_a_group_is_not_changed_under_a_root_that_cannot_be_written(cluster, source, root, how):
+    cluster.run(source, dest := root / "daily", EARLY)
     zarr.consolidate_metadata(root)
     (root / "__gridshift").touch()
-    (warning,) = cluster.run(source, root / "daily", "--update")["warnings"]
-    assert f"consolidated metadata of {os.path.realpath(root)}" in warning
+    if how == "append":
+        with pytest.raises(gs.errors.RequestRefused) as refusal:
+            gs.source(source).t2m[4:].to_zarr(dest, append_dim="time", cluster=cluster.location)
+        error = str(refusal.value)
+    elif how == "delete":
+        error = gridshift("delete", dest, status=2)["error"]
+    else:
+        error = cluster.run(source, dest, how, status=None)["error"]
+    assert f"consolidated metadata of {os.path.realpath(root)}" in error
+    assert seen(root).equals(DATA.t2m[:4])
+    assert xr.open_zarr(dest).t2m.equals(DATA.t2m[:4])
 
 
-@pytest.mark.xfail(reason="a job writes nothing outside its DEST", raises=AssertionError)
 def test_a_submitted_update_that_nobody_waits_for_is_seen(cluster, source, root):
     cluster.run(source, root / "daily", EARLY)
     zarr.consolidate_metadata(root)
     job = cluster.submit(source, root / "daily", "--update")
     wait_until(lambda: cluster.status(job)["state"] == "committed", "the update")
     assert seen(root).equals(DATA.t2m)
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+@pytest.mark.parametrize("by_cluster", [False, True])
+def test_a_deleted_group_is_not_listed(cluster, source, tmp_path, zarr_format, by_cluster):
+    zarr.create_group(root := tmp_path / "archive.zarr", zarr_format=zarr_format)
+    for group in ("daily", "daily2"):
+        cluster.run(source, root / group, f"--zarr-format={zarr_format}")
+    zarr.consolidate_metadata(root)
+    gridshift("delete", root / "daily", *["--cluster", cluster.location] * by_cluster)
+    assert list(zarr.open_consolidated(root)) == ["daily2"]
+    assert seen(root, "daily2").equals(DATA.t2m)
+
+
+def test_a_group_that_is_no_result_stays_listed_if_its_deletion_is_refused(root):
+    DATA.to_zarr(root, group="daily")
+    gridshift("delete", root / "daily", status=2)
+    assert seen(root).equals(DATA.t2m)
+
+
+def test_a_failed_run_does_not_appear_under_the_copies_of_a_removed_group(cluster, source, root):
+    hot = (gs.source(source).t2m > 280).rename("hot")
+    hot.to_zarr(root / "daily", cluster=cluster.location)
+    zarr.consolidate_metadata(root)
+    shutil.rmtree(root / "daily")
+    (source / "t2m/c/0/0/0").write_bytes(b"damaged")
+    with pytest.raises(gs.errors.GridshiftError):
+        hot.to_zarr(root / "daily", cluster=cluster.location)
+    assert not list(zarr.open_consolidated(root).members(max_depth=None))
+
+
+def test_a_killed_update_leaves_its_group_unlisted_and_its_sibling_readable(s3, source):
+    root = f"{s3.bucket()}/archive.zarr"
+    zarr.create_group(s3.path(root))
+    for group in ("daily", "other"):
+        gridshift("run", source, f"{root}/{group}", EARLY, env=s3.env)
+    zarr.consolidate_metadata(s3.path(root))
+    with Gate(s3, completion_of(r"/daily/t2m/zarr\.json")) as gate:
+        gate.kill_sender("run", source, f"{root}/daily", "--update")
+    gridshift("run", source, f"{root}/other", "--update", env=s3.env)
+    assert list(zarr.open_consolidated(s3.path(root))) == ["other"]
+    assert seen(s3.path(root), "other").equals(DATA.t2m)
+    gridshift("run", source, f"{root}/daily", "--update", env=s3.env)
+    assert seen(s3.path(root)).equals(DATA.t2m)
+
+
+def test_an_edit_of_a_group_does_not_list_one_below_it_that_is_changing(cluster, source, root):
+    DATA.isel(time=slice(4)).to_zarr(root, group="model")
+    cluster.run(source, root / "model/daily", EARLY)
+    zarr.consolidate_metadata(root)
+    gridshift("delete", root / "model/daily")
+    zarr.create_group(root / "model/daily")
+    first = gs.source(source).isel(time=[0])
+    first.to_zarr(root / "model", region="auto", cluster=cluster.location)
+    assert not list(zarr.open_consolidated(root)["model"].group_keys())
+    assert seen(root, "model").equals(DATA.t2m[:4])

@@ -80,6 +80,8 @@ pub use source::{
 };
 pub use synthetic::{SynthOptions, Synthetic, write_synthetic};
 pub use zarr::write::{
-    groups_above::consolidate_above, read_back::ResultReader, user_attributes::UserAttributes,
+    groups_above::{GroupsAbove, ListingStep},
+    read_back::ResultReader,
+    user_attributes::UserAttributes,
 };
 pub use zarr::{IntermediateArray, ZarrSink, extended_files};

@@ -26,7 +26,7 @@ _HIDDEN = re.compile(r"\.gridshift-")
 
 
 def consolidate_above(location: str) -> None:
-    """Renews the copies of its metadata in the groups above `location`, which xarray reads."""
+    """Lists `location` again in the consolidated metadata above, from which an edit removes it."""
     # An error here must not make anybody repeat an edit that has been applied.
     try:
         problems = engine.call("consolidate-above", location)["warnings"]

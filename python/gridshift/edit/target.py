@@ -18,6 +18,7 @@ import xarray as xr
 from zarr.abc.store import Store
 
 from gridshift import backend, engine
+from gridshift.edit.groups import consolidate_above
 from gridshift.edit.history import mark_for_unmarked
 from gridshift.edit.patch import Patch, read_document
 from gridshift.edit.recovery import Unfinished, complete_documents, consolidate_format_2
@@ -184,6 +185,7 @@ def finish_edit(location: str) -> bool:
     with contextlib.suppress(Exception):  # The refusal then stands.
         if unfinished := Unfinished.find(store_of(location)):
             has_store = Target.open(location).store is not None
+            consolidate_above(location)
             return has_store and Unfinished.find(store_of(location)) != unfinished
     return False
 

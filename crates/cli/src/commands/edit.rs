@@ -12,13 +12,13 @@ use std::{
 
 use anyhow::Result;
 use clap::Args;
-use gridshift_formats::{Repository, metadata_format};
+use gridshift_formats::{ListingStep, Repository, metadata_format};
 use gridshift_storage::{Destination, Location, Patch};
 use serde::Deserialize;
 use serde_json::json;
 use tokio::process::Command;
 
-use super::results::destination;
+use super::{listing, results::destination};
 use crate::{
     launch::dask::interpreter,
     output::{ExitState, Output, explain, failure_of},
@@ -83,7 +83,11 @@ impl EditCommand {
                 let snapshot = repository.apply(&patch).await?;
                 json!({ "applied": snapshot.is_some(), "snapshot": snapshot })
             }
-            (Some(patch), None) => json!({ "applied": dest.apply(&patch, format).await? }),
+            (Some(patch), None) => {
+                let unlist =
+                    async { listing::take(&self.dest, ListingStep::Unlist).await.map(drop) };
+                json!({ "applied": Box::pin(dest.apply_after(unlist, &patch, format)).await? })
+            }
         };
         output.answer(&answer, &answer);
         Ok(ExitState::Done)

@@ -7,6 +7,7 @@ pub mod drain;
 pub mod edit;
 pub mod inspect;
 pub mod job;
+mod listing;
 pub mod node;
 pub mod precompute;
 pub mod reductions;

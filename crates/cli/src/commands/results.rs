@@ -4,13 +4,14 @@ use std::{path::PathBuf, process::Command};
 
 use anyhow::{Result, bail};
 use clap::Args;
-use gridshift_formats::{Repository, consolidate_above, metadata_format};
+use gridshift_formats::{GroupsAbove, ListingStep, Repository, metadata_format};
 use gridshift_storage::{
     Deletion, Destination, Error, Location, OsStores, Reader, RecordBudget, StoreProvider,
     WebInputs,
 };
 use serde_json::json;
 
+use super::listing;
 use crate::{
     options::ClientArgs,
     output::{ExitState, Output, UsageError},
@@ -41,11 +42,18 @@ impl DeleteCommand {
         if dest.as_path().is_some_and(std::path::Path::is_symlink) {
             bail!(UsageError(format!("{dest} is a symbolic link\n  Name the result itself.")));
         }
-        let deletion = match &self.cluster {
-            Some(cluster) => self.client.connect_for_job(cluster).await?.delete(dest).await?,
-            None if self.force => confined(dest).await?.delete_by_force(metadata_format()).await?,
-            None => delete(dest).await?,
+        let deleting = async || match &self.cluster {
+            Some(cluster) => Ok(self.client.connect_for_job(cluster).await?.delete(dest).await?),
+            None if self.force => {
+                Ok(confined(dest).await?.delete_by_force(metadata_format()).await?)
+            }
+            None => delete(dest).await,
         };
+        let goes_first =
+            self.cluster.is_none() || dest.as_path().is_some() && self.client.token()?.is_some();
+        let deletion =
+            Box::pin(listing::after_unlisting((dest, ListingStep::Unlist), goes_first, deleting))
+                .await?;
         let text = match deletion {
             Deletion { deleted: false, .. } => format!("there is no result at {dest}"),
             Deletion { other_files_kept: false, .. } => format!("deleted {dest}"),
@@ -108,7 +116,18 @@ pub struct ConsolidateAboveCommand {
 
 impl ConsolidateAboveCommand {
     pub async fn execute(self, output: Output) -> ExitState {
-        let warnings = consolidate_above(&OsStores, &self.dest).await;
+        let listing = async {
+            let (above, dest) = (
+                GroupsAbove::find(&OsStores, &self.dest).await?,
+                OsStores.destination(&self.dest)?,
+            );
+            // Another edit unlists the group while it holds this lock.
+            if above.needs(ListingStep::List).await? {
+                Box::pin(dest.with_edit_lock(above.take(ListingStep::List))).await?;
+            }
+            Ok::<_, Error>(())
+        };
+        let warnings = Vec::from_iter(listing.await.err().map(|error| error.to_string()));
         output.answer(&json!({ "warnings": warnings }), warnings.join("\n"));
         ExitState::Done
     }

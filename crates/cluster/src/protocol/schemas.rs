@@ -13,7 +13,7 @@ use crate::{
     auth::Grants,
     coordinator::{
         declarations::DeclarationList,
-        jobs::{CompareUpdate, FindExtensions, PlanRequest},
+        jobs::{ChangeListing, CompareUpdate, FindExtensions, PlanRequest},
     },
     election::Lease,
     protocol::{
@@ -44,6 +44,7 @@ fn messages() {
         with_call::<PlanRequest>,
         with_call::<FindExtensions>,
         with_call::<CompareUpdate>,
+        with_call::<ChangeListing>,
         with_call::<crate::dashboard::thumbnails::layout::ThumbnailLayout>,
     ];
     let declared_in =

@@ -9,7 +9,7 @@ use gridshift_shuffle::SourceCheck;
 
 pub(crate) use self::decoder::read_in_child;
 use crate::{
-    coordinator::jobs::{CompareUpdate, FindExtensions, PlanRequest},
+    coordinator::jobs::{ChangeListing, CompareUpdate, FindExtensions, PlanRequest},
     dashboard::thumbnails::layout::ThumbnailLayout,
 };
 
@@ -24,6 +24,9 @@ pub fn run_subprocess() -> io::Result<()> {
     }
     if let Some(map) = ThumbnailLayout::decode_request(&request) {
         return subprocess::respond(&map);
+    }
+    if let Some(call) = ChangeListing::decode_request(&request) {
+        return subprocess::respond(&call);
     }
     if let Some(call) = FindExtensions::decode_request(&request) {
         return subprocess::respond(&call);

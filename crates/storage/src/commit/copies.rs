@@ -9,7 +9,7 @@ use super::{
 };
 use crate::{Result, fs::OpenRoot};
 
-/// The largest such document. Only clients read them.
+/// The largest such document. Only clients and sandboxed subprocesses read them.
 const MAX_DOCUMENT_BYTES: u64 = 1 << 30;
 /// How often a document is made anew, if other programs keep replacing it.
 const MAX_REWRITES: usize = 8;
@@ -23,6 +23,21 @@ impl Destination {
     /// The document at `key`, if there is one.
     pub async fn document(&self, key: &str) -> Result<Option<Bytes>> {
         self.client.read(&self.final_key(key)?, MAX_DOCUMENT_BYTES).await
+    }
+
+    /// Whether there is a document at `key`.
+    pub async fn has_document(&self, key: &str) -> Result<bool> {
+        Ok(self.client.len(&self.final_key(key)?).await?.is_some())
+    }
+
+    /// Whether a deletion, an update or an edit has committed and is unfinished, so that anybody may finish it.
+    pub async fn is_being_replaced(&self) -> Result<bool> {
+        let Some(record) = self.claim_record().await? else { return Ok(false) };
+        if record.is_deleted {
+            return Ok(!record.is_guest);
+        }
+        let history = self.history(record.id).await?;
+        Ok(history.incoming.is_some_and(|incoming| incoming != history.current))
     }
 
     /// The keys of the folders directly in `folder`, without those in which Gridshift works.

@@ -13,7 +13,7 @@ use std::{path::Path, time::Duration};
 use anyhow::{Result, anyhow, bail};
 use clap::Args;
 use gridshift_cluster::{Client, JobId, JobState, JobStatus, Submitted};
-use gridshift_storage::{Location, OsStores};
+use gridshift_storage::Location;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -23,7 +23,7 @@ pub use self::{
     run::RunCommand,
     summary::{print_job, state_name},
 };
-use super::results::destination;
+use super::{listing, results::destination};
 use crate::{
     options::ClientArgs,
     output::{ExitState, Output, explain},
@@ -63,10 +63,8 @@ impl WaitCommand {
             follow(&client, Nodes::Shared, never_withdrawn, &CancellationToken::new(), output)
                 .await;
         let mut status = explain_lost_job(ending, &dest).await?;
-        // This command may have no credentials for a bucket.
-        if dest.as_path().is_some() && Path::new(&status.dest).is_absolute() {
-            show_in_groups_above(&dest, &mut status).await;
-        }
+        let is_folder = Path::new(&status.dest).is_absolute();
+        listing::list_after(&dest, &mut status, is_folder && self.client.token()?.is_some()).await;
         Ok(conclude(&status, output))
     }
 }
@@ -152,13 +150,6 @@ async fn follow(
         ));
     }
     Ok(status)
-}
-
-/// Makes the consolidated metadata of the groups above `dest` show the result of a job that has committed.
-async fn show_in_groups_above(dest: &Location, status: &mut JobStatus) {
-    if status.state == JobState::Committed && !status.sink {
-        status.warnings.extend(gridshift_formats::consolidate_above(&OsStores, dest).await);
-    }
 }
 
 /// Reports how a job ended.

@@ -6,15 +6,15 @@ use anyhow::{Result, anyhow, bail};
 use clap::Args;
 use gridshift_cluster::{Client, JobId, JobState, JobStatus, Submission, Submitted, estimate};
 use gridshift_failure::{Failure, FailureKind};
+use gridshift_formats::ListingStep;
 use gridshift_storage::{Location, OsStores, WriteMode};
 use tokio_util::sync::CancellationToken;
 
 use super::{
-    Nodes, conclude, destination, explain_lost_job, follow,
+    Nodes, conclude, destination, explain_lost_job, follow, listing,
     netcdf::{NetCdfWriter, is_netcdf},
     overwrite::{Overwrite, discard},
     renames::Renamer,
-    show_in_groups_above,
     summary::{JobOutput, print_files},
     trace::{self, TraceFile},
 };
@@ -171,13 +171,7 @@ impl RunCommand {
         } else if runner.args.staging {
             Ok(conclude(&runner.run_in_staging(submission, &runner.args.replaces).await?, output))
         } else {
-            let dest = submission.dest.clone();
-            let mut status = runner.run(submission, Vec::new()).await?;
-            // The client of a cluster may have no credentials for a bucket.
-            if dest.as_path().is_some() || runner.args.cluster.is_none() {
-                show_in_groups_above(&dest, &mut status).await;
-            }
-            Ok(conclude(&status, output))
+            Ok(conclude(&runner.run(submission, Vec::new()).await?, output))
         }
     }
 }
@@ -222,15 +216,17 @@ impl Runner {
                 .note("DEST or the source has changed meanwhile, so the update starts again");
             status = self.run(submission.clone(), Vec::new()).await?;
         }
-        if submission.dest.as_path().is_some() || self.has_rights_of_nodes() {
-            show_in_groups_above(&submission.dest, &mut status).await;
-        }
         Ok(conclude(&status, self.output))
     }
 
     /// A holder of a token may have no access to DEST.
     fn has_rights_of_nodes(&self) -> bool {
         self.args.client.token().is_ok_and(|token| token.is_none() || self.args.cluster.is_none())
+    }
+
+    /// Whether the groups above the DEST of `submission` may lie in folders that only this user can read.
+    fn may_be_hidden_from_nodes(&self, Submission { dest, sink, .. }: &Submission) -> bool {
+        dest.as_path().is_some() && !sink && !self.has_rights_of_nodes()
     }
 
     /// An update that was killed in its last step needs no source, so a refusal must not leave it half installed.
@@ -244,7 +240,7 @@ impl Runner {
             && unless_stopped(&self.stop, finishing).await.unwrap_or(false)
         {
             self.output.note("an earlier update, which was interrupted, is now finished");
-            for warning in gridshift_formats::consolidate_above(&OsStores, dest).await {
+            if let Some(warning) = listing::list_again(dest).await {
                 print_stderr(format_args!("warning: {warning}"));
             }
         }
@@ -266,9 +262,11 @@ impl Runner {
         };
         status.warnings.append(&mut overwrite.warnings);
         if status.state == JobState::Committed {
-            status.warnings.extend(overwrite.finish(status.id.0, self.renamer()).await?);
+            listing::take(&submission.dest, ListingStep::Unlist).await?;
+            let finished = overwrite.finish(status.id.0, self.renamer()).await;
+            status.warnings.extend(listing::list_again(&submission.dest).await);
+            status.warnings.extend(finished?);
         }
-        show_in_groups_above(&submission.dest, &mut status).await;
         Ok(conclude(&JobStatus { dest, ..status }, self.output))
     }
 
@@ -344,7 +342,8 @@ impl Runner {
     /// Follows the job to its end.
     async fn run(&self, submission: Submission, replaced: Vec<Location>) -> Result<JobStatus> {
         let trace_file = self.args.trace.as_deref().map(trace::create).transpose()?;
-        let dest = submission.dest.clone();
+        let (dest, is_hidden) =
+            (submission.dest.clone(), self.may_be_hidden_from_nodes(&submission));
         let ending = if let Some(cluster) = &self.args.cluster {
             let (client, submitted) = self.submit(submission, replaced, cluster).await?;
             let following = follow(&client, Nodes::Shared, submitted, &self.stop, self.output);
@@ -352,7 +351,9 @@ impl Runner {
         } else {
             Box::pin(self.run_locally(submission, replaced, trace_file)).await?
         };
-        explain_lost_job(ending, &dest).await
+        let mut status = explain_lost_job(ending, &dest).await?;
+        listing::list_after(&dest, &mut status, is_hidden).await;
+        Ok(status)
     }
 
     async fn submit(
@@ -364,7 +365,16 @@ impl Runner {
         let client = unless_stopped(&self.stop, self.args.client.connect_for_job(cluster)).await?;
         // `stop` does not interrupt this: a job that was recorded without our knowing its id could
         // not be cancelled.
-        let submitted = client.submit_replacing(submission, replaced).await?;
+        let submit =
+            async || Ok(client.submit_replacing(submission.clone(), replaced.clone()).await?);
+        let step = match submission.mode {
+            WriteMode::Resume => ListingStep::UnlistIfOutdated,
+            WriteMode::Update | WriteMode::Recompute => ListingStep::Unlist,
+        };
+        let goes_first = self.may_be_hidden_from_nodes(&submission);
+        let submitted =
+            Box::pin(listing::after_unlisting((&submission.dest, step), goes_first, submit))
+                .await?;
         announce(&client, submitted.job, self.output).await;
         Ok((client, submitted))
     }

@@ -13,6 +13,7 @@ use std::{
 
 use gridshift_events::Event;
 use gridshift_failure::{Failure, FailureKind};
+use gridshift_formats::ListingStep;
 use gridshift_scheduler::{
     Crashes, Deadline, Job, JobPlan, JobRecord, Spending, Subscriber, Subscribers,
 };
@@ -27,7 +28,7 @@ use crate::{
     coordinator::{
         context::CoordinatorContext,
         jobs::{
-            JobDirectory, PlannedJob, Planner,
+            JobDirectory, PlannedJob, Planner, change_listing,
             records::{self, decode_plan, save_job},
             reference_tables, unsaved,
         },
@@ -268,6 +269,7 @@ impl Acceptor {
                     results::close_if_anothers(context, &policy, job, dest).await?;
                 }
             }
+            self.prepare_groups_above(&submission).await?;
             let (inode, claim) =
                 (admit_user().await?, self.claim(&dest, (hash, mode), &metadata, id).await?);
             if account.is_some() && plan.physical.has_intermediates() {
@@ -298,6 +300,17 @@ impl Acceptor {
             spending: Spending::default(),
         };
         Ok(Prepared::New(Box::new(Job::new(received_at, Duration::ZERO, record, plan))))
+    }
+
+    /// Makes sure that no group above DEST misdescribes what the job adds. An update is unlisted for its last
+    /// step, but with a token for all its time, since only the client may do that.
+    async fn prepare_groups_above(&self, submission: &Submission) -> Result<(), Error> {
+        let step = match submission.mode {
+            WriteMode::Update if submission.dest.is_confined() => ListingStep::Unlist,
+            _ => ListingStep::UnlistIfOutdated,
+        };
+        let node = (self.context.scope.host(), &self.planner.sandbox);
+        change_listing(node, &submission.dest, step).await?.map_err(Error::Refused)
     }
 
     /// Claims `dest` for the job `id`.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use futures::TryFutureExt;
 use gridshift_failure::FailureKind;
+use gridshift_formats::ListingStep;
 use gridshift_storage::{Location, WriteMode, panics};
 use tokio::time::Instant;
 
@@ -19,7 +20,7 @@ use crate::{
     CallToken, Caller, Error, JobId, Permitted, Submission,
     coordinator::{
         context::CoordinatorContext,
-        jobs::{JobDirectory, Planner, unsaved},
+        jobs::{JobDirectory, Planner, change_listing, unsaved},
     },
     election::{StoreAccess, StoreNeeds},
     protocol::{ClientResponse, ResultChange},
@@ -82,7 +83,8 @@ impl SubmissionPipeline {
         let (this, user) = (self.clone(), caller.clone());
         let work = async move {
             let (context, policy) = (&this.context, load_policy(&this.context, &user).await?);
-            let dest = policy.permit_write(&user, &dest, context.scope.host().stores()).await?;
+            let spelled = dest;
+            let dest = policy.permit_write(&user, &spelled, context.scope.host().stores()).await?;
             let _user_lock = this.change_locks.lock(&user).await;
             let _dest_lock = this.dest_locks.lock(&dest).await;
             // Access may have been lost while this waited.
@@ -95,8 +97,23 @@ impl SubmissionPipeline {
             }
             let quota = this.planner.quota();
             let probed = dest.clone().confined();
-            let changed =
-                Box::pin(results::change(context, (&user, &policy), dest, change, quota)).await;
+            let listed = if user == Caller::Operator { &spelled } else { &probed };
+            let (node, deletes) = (
+                (context.scope.host(), &this.planner.sandbox),
+                matches!(change, ResultChange::Delete(_)),
+            );
+            let changing = Box::pin(async {
+                if deletes {
+                    change_listing(node, listed, ListingStep::Unlist)
+                        .await?
+                        .map_err(Error::Refused)?;
+                }
+                results::change(context, (&user, &policy), dest, change, quota).await
+            });
+            let changed = changing.await;
+            if deletes && changed.as_ref().is_err_and(Error::is_refusal) {
+                change_listing(node, listed, ListingStep::List).await.ok();
+            }
             if let Some(error) = changed.as_ref().err().filter(|error| !error.is_refusal()) {
                 let needs = StoreAccess::in_dest(&probed, &error.into());
                 context.hand_over_if_lacking(needs, user.user(), Some(id)).await;

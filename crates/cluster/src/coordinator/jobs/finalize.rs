@@ -13,6 +13,7 @@ use std::{
 use futures::FutureExt;
 use gridshift_events::Event;
 use gridshift_failure::{Failure, FailureKind};
+use gridshift_formats::ListingStep;
 use gridshift_scheduler::{CommittedOutput, EndReason, FenceResult, Job};
 use gridshift_storage::{Claim, Destination, Error as StoreError, Location, RecordBudget, panics};
 use parking_lot::Mutex;
@@ -22,7 +23,7 @@ use tokio::{
 };
 
 use super::{
-    FinalCheck, FindExtensions, JobDirectory, publication,
+    FinalCheck, FindExtensions, JobDirectory, change_listing, publication,
     records::{self, ClaimedDest},
     reference_tables, unfenced,
 };
@@ -96,6 +97,10 @@ impl Finalizer {
             reason = self.final_check.run(&job, &fence.manifests).await.err().unwrap_or(reason);
         }
         if fence.error.is_none() && job.is_complete(&fence.manifests) {
+            if reason.state == JobState::Committed && record.claim.is_some_and(Claim::is_update) {
+                let unlisted = self.change_listing(&job, ListingStep::Unlist).await;
+                reason = unlisted.err().map_or(reason, EndReason::failed);
+            }
             reason = Box::pin(self.publish(&job, reason)).await;
         }
         if reason.state == JobState::Committed && !record.submission.dest.is_repository() {
@@ -103,12 +108,19 @@ impl Finalizer {
         }
         let is_complete = reason.state == JobState::Committed;
         let removal = if is_complete { self.remove_intermediates(&job).await } else { Ok(()) };
+        let is_store_out =
+            reason.failure.as_ref().is_some_and(|own| own.kind == FailureKind::StoreFailed);
+        let mut listing = Ok(());
+        if fence.error.is_none() && !is_store_out {
+            listing = self.change_listing(&job, ListingStep::List).await;
+        }
         let may_be_more = fence.may_lack_manifests();
         let job = self.add_manifests(job, fence).await;
         let mut status = job.final_status(Instant::now(), &reason, may_be_more);
         status.warnings.extend(removal.err().map(|error| {
             format!("the result is complete, but its intermediate files are left in DEST: {error}")
         }));
+        status.warnings.extend(listing.err().map(|failure| failure.to_string()));
         (self.on_job_end)(&job.output());
         // A save that is still under way would bring the record back after its removal.
         let _no_save = job.save_lock().lock_owned().await;
@@ -117,6 +129,17 @@ impl Finalizer {
         if job.plan().has_tables() {
             reference_tables::remove_ended(&self.context.store, id).await;
         }
+    }
+
+    /// Takes `step` in the groups above the DEST of `job`, if it has one.
+    async fn change_listing(&self, job: &Job, step: ListingStep) -> Result<(), Failure> {
+        let Some(claimed) = ClaimedDest::of(job.record()) else { return Ok(()) };
+        let node = (self.context.scope.host(), &self.final_check.planner.sandbox);
+        let change = || change_listing(node, &claimed.dest, step);
+        // A result that is complete does not wait for this.
+        let patience = if step == ListingStep::List { Duration::ZERO } else { OUTAGE_PATIENCE };
+        let changed = Box::pin(self.outlast_outage((job.id(), &claimed), patience, change)).await;
+        changed.unwrap_or_else(|error| Err(Failure::from(&error)))
     }
 
     /// [Publishes](publication) the result of the complete `job`, if it is to be seen. Returns this

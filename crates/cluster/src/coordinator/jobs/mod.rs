@@ -12,6 +12,7 @@ mod final_check;
 mod finalize;
 pub(crate) mod history;
 mod input_access;
+mod listing;
 mod losses;
 mod outage;
 mod planner;
@@ -34,6 +35,7 @@ pub(crate) use self::{
     final_check::FinalCheck,
     finalize::{Finalizer, OutputObserver},
     input_access::forbidden_input,
+    listing::{ChangeListing, change_listing},
     losses::CompareUpdate,
     outage::{OutageCheck, until_gone},
     planner::{PlanRequest, PlannedJob, Planner},

@@ -208,7 +208,18 @@ impl Destination {
     /// Applies `patch`. Returns false if DEST is no longer as the patch expects, or if another edit has taken
     /// this one for dead. That one may have finished it, which only the store's documents then tell.
     pub async fn apply(&self, patch: &Patch, format: &dyn MetadataFormat) -> Result<bool> {
+        self.apply_after(async { Ok(()) }, patch, format).await
+    }
+
+    /// Like [`Self::apply`], but awaits `preparing` first, while no other edit is running.
+    pub async fn apply_after(
+        &self,
+        preparing: impl Future<Output = Result<()>>,
+        patch: &Patch,
+        format: &dyn MetadataFormat,
+    ) -> Result<bool> {
         let apply = async {
+            preparing.await?;
             match &patch.base {
                 Some(version) => Box::pin(self.apply_to_result(version, patch, format)).await,
                 None => Box::pin(self.apply_as_guest(patch)).await,
