@@ -64,7 +64,6 @@ impl Error {
                 matches!(
                     error,
                     SourceError::UnknownFormat(_)
-                        | SourceError::Unlisted(_)
                         | SourceError::UnknownField { .. }
                         | SourceError::Unsupported { .. }
                         | SourceError::Unusable { .. }
@@ -142,13 +141,6 @@ pub enum SourceError {
          Name a Zarr store, an Icechunk repository, Kerchunk's references, or NetCDF or GRIB files."
     )]
     UnknownFormat(Location),
-
-    /// A Zarr group on a web server, with nothing to name its arrays.
-    #[error(
-        "the group {0} has no consolidated metadata, and a web server cannot list its arrays\n  \
-         Use the bucket's own URL if it has one, or have zarr.consolidate_metadata run on the group."
-    )]
-    Unlisted(Location),
 
     /// A Zarr document with an extension that every reader must understand.
     #[error(
@@ -409,7 +401,6 @@ impl From<&SourceError> for Failure {
         let plain = |kind| Self::new(kind, error.to_string());
         match error {
             SourceError::UnknownFormat(location)
-            | SourceError::Unlisted(location)
             | SourceError::UnknownField { object: location, .. }
             | SourceError::Compressed { file: location, .. }
             | SourceError::TimeOverlap { file: location, .. }

@@ -265,7 +265,13 @@ impl DocumentReader<'_> {
         copies: Option<&Attributes>,
     ) -> Result<Vec<String>> {
         let suffix = if format == ZarrFormat::V2 { "/.zarray" } else { "" };
-        let members = copies.ok_or_else(|| SourceError::Unlisted(self.location.clone()))?;
+        let members = copies.ok_or_else(|| {
+            SourceError::unusable(
+                self.location.clone(),
+                "the group has no consolidated metadata, and a web server cannot list its arrays",
+                "Use the bucket's own URL if it has one, or have zarr.consolidate_metadata run on the group.",
+            )
+        })?;
         let names = members.keys().filter_map(|path| path.strip_suffix(suffix));
         let is_child = |name: &&str| !name.contains('/') && !["", ".", ".."].contains(name);
         Ok(names.filter(is_child).map(String::from).collect())
