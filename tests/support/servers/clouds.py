@@ -65,7 +65,10 @@ class AzureServer(_Process):
             "--skipApiVersionCheck",
             "--silent",
         ]
-        super().__init__(port, "env", accounts, program, f"--blobPort={port}", *options, cwd=home)
+        node = ("node", "--require", Path(__file__).with_name("azurite_without_gc.js"))
+        super().__init__(
+            port, "env", accounts, *node, program, f"--blobPort={port}", *options, cwd=home
+        )
         self.endpoint = f"{self.origin}/{self.ACCOUNT}"
         self.address = {"account_name": self.ACCOUNT, "endpoint": self.endpoint}
         self.options = self.address | {"account_key": self.KEY}
@@ -85,9 +88,10 @@ class AzureServer(_Process):
         signed = hmac.digest(base64.b64decode(self.KEY), text.encode(), "sha256")
         return urlencode(fields | {"sv": version, "sig": base64.b64encode(signed)})
 
-    def container_signature(self, container: str) -> str:
+    def container_signature(self, container: str, last_year=2999) -> str:
         """https://learn.microsoft.com/rest/api/storageservices/create-service-sas"""
-        fields = {"sp": "rcwdl", "se": "2999-01-01T00:00:00Z", "sv": "2019-12-12", "sr": "c"}
+        fields = {"sp": "rcwdl", "se": f"{last_year}-01-01T00:00:00Z"}
+        fields |= {"sv": "2019-12-12", "sr": "c"}
         resource = f"/blob/{self.ACCOUNT}/{container}"
         lines = [fields["sp"], "", fields["se"], resource, "", "", "", fields["sv"], "c", *[""] * 6]
         signed = hmac.digest(base64.b64decode(self.KEY), "\n".join(lines).encode(), "sha256")
