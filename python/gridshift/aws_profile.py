@@ -1,17 +1,17 @@
 """A profile in AWS's shared files, which obstore does not read.
 
 The engine reads it in the same way, and refuses what neither supports:
-see `crates/storage/src/remote/aws_profile.rs`.
+see `crates/storage/src/remote/credentials/aws_profile.rs`.
 """
 
 from __future__ import annotations
 
 import configparser
-import contextlib
 import os
 from collections.abc import Mapping
 from pathlib import Path
 
+from gridshift import credential_files
 from gridshift.errors import RequestRefused
 
 _PLACE = ("region", "endpoint")
@@ -50,8 +50,7 @@ def _read(variable: str, name: str) -> configparser.RawConfigParser:
         configparser.RawConfigParser(strict=False),
     )
     try:
-        with contextlib.suppress(OSError):  # A comment may be in any encoding.
-            file.read_string(Path(os.path.expanduser(path)).read_text("utf-8-sig", "replace"))
+        file.read_string(credential_files.read_ini(Path(os.path.expanduser(path))))
     except configparser.Error:  # Its message may quote a secret.
         raise RequestRefused(f"{path} is malformed") from None
     return file

@@ -1,13 +1,15 @@
 """The credentials and endpoints of buckets and web servers.
 
 They are kept apart from locations, which are logged and recorded. The engine's processes get them
-in `GRIDSHIFT_STORES`, and a running cluster never does: its nodes have their own.
+in an environment variable, and a running cluster never does: its nodes have their own.
 """
 
 from __future__ import annotations
 
 import base64
 import contextlib
+import functools
+import hashlib
 import json
 import os
 import re
@@ -18,7 +20,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeAlias
 from urllib.parse import parse_qsl, quote, unquote, urlsplit
 
-from gridshift import aws_profile
+from gridshift import aws_profile, credential_files
 from gridshift.errors import RequestRefused
 from gridshift.locations import Location, absolute
 
@@ -29,6 +31,8 @@ StorageOptions: TypeAlias = Mapping[str, Any] | None
 """The options of object_store, or the usual ones of fsspec, such as `{"anon": True}`."""
 
 _VARIABLE = "GRIDSHIFT_STORES"
+_GIVEN_VARIABLE = "GRIDSHIFT_STORAGE_OPTIONS"
+"""Leaves the file of `_VARIABLE` to the engine, which follows any renewal in it."""
 _ANONYMOUS = "anonymous@"
 _SCHEMES = {"gcs": "gs", "abfs": "az", "abfss": "az"}
 _FSSPEC_NAMES = {"key": "access_key_id", "secret": "secret_access_key", "region_name": "region"}
@@ -188,7 +192,7 @@ def environment(arguments: Iterable[str] = ()) -> dict[str, str] | None:
     """The environment for the engine with these `arguments`. None is this process's own."""
     given = {**_given, **Address.of("", arguments).stores}
     given = {owner: options for owner, options in given.items() if options}
-    return os.environ | {_VARIABLE: json.dumps(_configured() | given)} if given else None
+    return os.environ | {_GIVEN_VARIABLE: json.dumps(given)} if given else None
 
 
 def zarr_store(location: str, read_only: bool = True) -> Store:
@@ -197,7 +201,30 @@ def zarr_store(location: str, read_only: bool = True) -> Store:
 
     if "://" not in location:
         return LocalStore(location, read_only=read_only)
-    return ObjectStore(_open(location), read_only=read_only)
+    given = _given.get(bucket_of(location))
+    options, is_own, is_in_file = _options(location, given)
+    client = _client(location, options, is_own)
+    if not is_in_file:
+        return ObjectStore(client, read_only=read_only)
+    from gridshift.renewing_store import RenewingStore
+
+    reopen = functools.partial(_renewed_client, location, given, _identity(options))
+    return RenewingStore(client, reopen, read_only=read_only)
+
+
+def _renewed_client(location: str, given: Mapping[str, str] | None, identity: str) -> Any:
+    """A client with the keys that the files have now. None if those are for another store."""
+    options, is_own, is_in_file = _options(location, given)
+    is_renewal = is_in_file and _identity(options) == identity
+    return _client(location, options, is_own) if is_renewal else None
+
+
+def _identity(options: Mapping[str, Any]) -> str:
+    """A digest of the server that `options` name, and of the variables that chose the user."""
+    place = _place({key: str(value) for key, value in options.items()})
+    prefixes = (*_ENVIRONMENT_PREFIXES, _VARIABLE)
+    variables = {name: text for name, text in os.environ.items() if name.startswith(prefixes)}
+    return hashlib.sha256(json.dumps([place, variables], sort_keys=True).encode()).hexdigest()
 
 
 def remove(location: str) -> None:
@@ -227,32 +254,57 @@ def answers(location: str) -> bool:
 
 
 def _open(location: str, retries: Any = _RETRIES, **client_options: Any) -> Any:
-    import obstore.store
+    options, is_own, _ = _options(location, _given.get(bucket_of(location)))
+    return _client(location, options, is_own, retries, **client_options)
 
-    bucket, prefix = bucket_of(location), "".join(location.split("/", 3)[3:])
-    own = (_configured() | _given).get(bucket)
+
+def _options(location: str, given: Mapping[str, str] | None) -> tuple[dict[str, Any], bool, bool]:
+    """The options for the bucket of `location`, whether they replace the environment's, and
+    whether their credentials may come from a file."""
+    bucket = bucket_of(location)
+    own = _configured().get(bucket) if given is None else given
     options: dict[str, Any] = {key: it for key, it in (own or {}).items() if key != "redirects"}
-    if f"://{_ANONYMOUS}" in location:
+    if is_anonymous := f"://{_ANONYMOUS}" in location:
         options["skip_signature"] = True
+    profile = {}
     if "profile" in options:
-        options |= aws_profile.options_of(options.pop("profile"), options)
+        profile = aws_profile.options_of(options.pop("profile"), options)
     elif own is None and bucket.startswith("s3://"):
         variables = {name: text for name, text in os.environ.items() if name.startswith("AWS_")}
-        options |= aws_profile.options_of(variables.get("AWS_PROFILE"), variables | options)
+        profile = aws_profile.options_of(variables.get("AWS_PROFILE"), variables | options)
     account = os.environ.get("AZURE_STORAGE_ACCOUNT_NAME")
     if own is None and account and bucket.startswith("az://") and "@" not in bucket:
         options["account_name"] = account  # Without it obstore panics when zarr prints the store.
-    with contextlib.nullcontext() if own is None else _without_cloud_variables():
+    has_entry_in_file = given is None and own is not None and _stores_file() is not None
+    is_in_file = has_entry_in_file or "access_key_id" in profile or bucket.startswith("gs://")
+    return options | profile, own is not None, is_in_file and not is_anonymous
+
+
+def _client(
+    location: str,
+    options: Mapping[str, Any],
+    is_own: bool,
+    retries: Any = _RETRIES,
+    **client_options: Any,
+) -> Any:
+    import obstore.store
+
+    url = f"{bucket_of(location)}/{quote(''.join(location.split('/', 3)[3:]))}"
+    with _without_cloud_variables() if is_own else contextlib.nullcontext():
         client: Any = {"allow_http": True, **client_options}
-        url = f"{bucket}/{quote(prefix)}"
         return obstore.store.from_url(url, client_options=client, retry_config=retries, **options)
 
 
+def _stores_file() -> Path | None:
+    setting = os.environ.get(_VARIABLE, "").strip()
+    return Path(setting) if setting and not setting.startswith("{") else None
+
+
 def _configured() -> dict[str, Mapping[str, str]]:
-    setting = os.environ.get(_VARIABLE, "").strip() or "{}"
+    file, inline = _stores_file(), os.environ.get(_VARIABLE, "").strip() or "{}"
     try:
-        stores = json.loads(setting if setting.startswith("{") else Path(setting).read_bytes())
-    except (OSError, ValueError):
+        stores = json.loads(credential_files.read_json(file) if file else inline)
+    except ValueError:
         raise RequestRefused(f"{_VARIABLE} is neither JSON nor a file of JSON") from None
     return {url if url.startswith("http") else bucket_of(url): it for url, it in stores.items()}
 

@@ -10,6 +10,7 @@ import zarr
 
 import gridshift as gs
 from support import files, gridshift, wait_until
+from support.binary import start
 from support.data.archives import weather, write
 from support.faults import Gate, Recorder, completion_of
 
@@ -60,12 +61,16 @@ def test_of_two_overwrites_that_have_both_staged_one_leaves_its_result(s3, sourc
     ):
         winner = pool.submit(gridshift, *overwrite, env=has_staged.node_env())
         has_staged.wait_for_sender()
-        loser = pool.submit(gridshift, *overwrite, env=has_deleted.node_env(), status=1)
-        has_deleted.wait_for_sender()
-        has_staged.deliver()
-        winner.result()
-        has_deleted.deliver()
-        loser.result()
+        with start(*overwrite, env=has_deleted.node_env(), stderr=subprocess.PIPE) as loser:
+            try:
+                has_deleted.wait_for_sender()
+                loser.terminate()  # It ends its last step, and does not start again afterwards.
+                has_staged.deliver()
+                winner.result()
+            finally:
+                has_deleted.deliver()
+            assert loser.wait() == 1
+            assert "holds a new result by now" in loser.stderr.read()
     assert gs.open(s3.path(url)).t2m.equals(YEARS.max())
     assert not [file for file in files(s3.path(url)) if "/new-" in str(file)]
 

@@ -3,11 +3,13 @@
 use std::io::{self, ErrorKind};
 
 use gridshift_failure::{Failure, FailureKind};
+use object_store::client::{HttpError, HttpErrorKind};
 
 use crate::{
     Location,
     panics::Panic,
-    remote::{Unservable, WrongRegion},
+    remote::{Unservable, UploadConflict, WrongRegion},
+    retry::NoAnswer,
 };
 
 /// The result of an operation on a store.
@@ -47,12 +49,12 @@ pub enum Error {
     /// DEST holds something that a job must not write over.
     #[error(
         "{dest} {problem}{}",
-        if problem.contains("\n  ") { "" } else { "\n  Choose another DEST, or remove this one." }
+        if problem.contains("\n  ") { "" } else { "\n  Choose another DEST." }
     )]
     Occupied {
         /// The result's location.
         dest: Location,
-        /// What DEST already holds. A further line replaces the usual advice, which is to remove it.
+        /// What DEST already holds. A further line replaces the usual advice, which is to choose another.
         problem: String,
     },
 
@@ -151,7 +153,7 @@ pub enum Error {
     },
 
     /// Something that was committed is no longer as it was written.
-    #[error("{object} is damaged: {problem}\n  {}", advice_on_damage(.object))]
+    #[error("{object} is damaged: {problem}\n  {}", advice_on_damage(.object, .problem))]
     DamagedResult {
         /// The damaged chunk or record.
         object: Location,
@@ -173,7 +175,7 @@ pub enum Error {
     /// A coordinate of a result that is to be resumed differs from the source's.
     #[error(
         "the coordinate {object} has changed in the source since it was written\n  \
-         Write to a new DEST, or remove this one, to compute it afresh."
+         Write to a new DEST, or pass --overwrite to compute it afresh."
     )]
     Relabelled {
         /// The coordinate's chunk in DEST.
@@ -261,6 +263,11 @@ impl Error {
             if matches!(**cause, PermissionDenied { .. } | Unauthenticated { .. }) || is_expired(cause))
     }
 
+    /// Whether an upload has met a conflict, and may succeed if it is made anew.
+    pub(crate) fn needs_new_upload(&self) -> bool {
+        matches!(self, Self::Store { cause, .. } if needs_new_upload(cause))
+    }
+
     /// Whether a volume or a quota is full.
     pub fn is_full(&self) -> bool {
         matches!(self, Self::Store { cause, .. } if is_full(cause))
@@ -273,8 +280,14 @@ impl Error {
     }
 }
 
+/// The damage of a file that was there a moment ago.
+pub(crate) const CHANGED_UNDER_JOB: &str = "it was changed or removed while a job ran";
+
 /// What to do about the damaged `object`. Deleting a repository would lose its history, and a run mends its chunks.
-fn advice_on_damage(object: &Location) -> &'static str {
+fn advice_on_damage(object: &Location, problem: &str) -> &'static str {
+    if problem == CHANGED_UNDER_JOB {
+        return "Another command may have deleted or replaced the result. Run the same command again.";
+    }
     let folder = object.split_name().map(|(folder, _)| folder);
     match folder.as_ref().and_then(Location::split_name) {
         Some((dest, "chunks" | "manifests")) if dest.is_repository() => {
@@ -408,15 +421,28 @@ fn advice(error: &object_store::Error) -> &'static str {
         return "No credentials could be had. For a public bucket, put anonymous@ before its name.";
     }
     if is_expired(error) {
-        return "The credentials have expired (ExpiredToken). Renew them, restart any nodes that use \
-                them, and run the same command again.";
+        return "The credentials have expired (ExpiredToken). Renew them, and run the same command \
+                again. Nodes need a restart only if they have them in environment variables.";
     }
     StoreErrorKind::of(error).advice()
 }
 
-/// Whether the store says that a session token has expired. S3 does so with status 400, and not 403.
+/// The codes with which S3 says that a session token has expired. It sends them with status 400, and not 403.
+pub(crate) const EXPIRED_CODES: [&str; 2] = ["ExpiredToken", "TokenRefreshRequired"];
+
 fn is_expired(error: &object_store::Error) -> bool {
-    has_code(error, &["ExpiredToken", "TokenRefreshRequired"])
+    has_code(error, &EXPIRED_CODES)
+}
+
+/// Whether `error` is an [`UploadConflict`].
+pub(crate) fn needs_new_upload(error: &object_store::Error) -> bool {
+    cause_of::<UploadConflict>(error).is_some()
+}
+
+/// Whether a request, or the body of its answer, has timed out.
+pub(crate) fn is_timeout(error: &object_store::Error) -> bool {
+    cause_of::<NoAnswer>(error).is_some()
+        || cause_of::<HttpError>(error).is_some_and(|error| error.kind() == HttpErrorKind::Timeout)
 }
 
 /// Whether a store's response has one of these error `codes`.

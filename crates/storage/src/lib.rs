@@ -40,6 +40,7 @@ pub use access::ReadAccess;
 pub use cache::{Cache, CacheEntry, CacheKey, CacheUnavailable, DeclarationId};
 pub use cipher::Cipher;
 pub use commit::privacy::{OPERATOR, Requester, WithoutPrivateResults};
+pub use commit::replace::OverwriteClaims;
 pub use commit::{
     ANSWERS_VERSION, BOOKKEEPING, CheckpointFolder, CheckpointListing, Claim, Committed, Costs,
     Counts, Deletion, Destination, Earlier, EarlierSlots, INTERMEDIATES, KeptFrom, Manifest,
@@ -71,10 +72,10 @@ pub use read::{
     version::{PartlyFilled, RecentInputs, Version, VersionDigest},
 };
 pub use remote::{
-    BucketTraffic, ConditionalWrites, FetchLimits, RequestPermit, StoreTurn, Upload, UploadKind,
-    UploadPart,
+    BucketTraffic, ConditionalWrites, FetchLimits, RequestPermit, StoreTurn, Upload,
+    UploadConflict, UploadKind, UploadPart, credentials_known_to_child,
 };
-pub use retry::{Backoff, Retryable, with_retries};
+pub use retry::{Backoff, Retryable, put_record, with_retries};
 pub use sha256::Sha256;
 pub use store_id::StoreId;
 pub use volume::{

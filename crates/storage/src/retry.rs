@@ -5,11 +5,11 @@
 
 use std::{fmt::Display, future::pending, pin::pin, time::Duration};
 
-use futures::FutureExt;
-use object_store::{ObjectStore, ObjectStoreExt, path::Path};
+use futures::{FutureExt, future::BoxFuture};
+use object_store::{ObjectStore, ObjectStoreExt, PutOptions, PutPayload, PutResult, path::Path};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Location, StoreWatch, WatchedRequest, watch};
+use crate::{BOOKKEEPING, Location, StoreWatch, WatchedRequest, error::is_timeout, watch};
 
 /// How often a read of a source is retried after a transient error.
 const MAX_READ_RETRIES: u32 = 4;
@@ -25,6 +25,8 @@ const COMMIT_RETRY_TIMEOUT: Duration = Duration::from_secs(15);
 const MIN_UNSEEN_BYTES_PER_S: u64 = 1 << 20;
 /// How often a bucket that works on a long request is asked whether it is still there.
 const BUCKET_POLL_INTERVAL: Duration = Duration::from_secs(5);
+/// How long a bucket has to show that it is still there, after one of its requests has timed out.
+const SIGN_OF_LIFE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// An error that says whether another attempt may succeed. Implement it for an error type that
 /// wraps this crate's, and pass the question on:
@@ -189,7 +191,7 @@ pub(crate) async fn while_bucket_answers<T>(
 ) -> object_store::Result<T> {
     let answer = || async {
         sleep(BUCKET_POLL_INTERVAL).await;
-        while !matches!(bucket.head(key).await, Ok(_) | Err(object_store::Error::NotFound { .. })) {
+        while !answers(bucket, key).await {
             sleep(BUCKET_POLL_INTERVAL).await;
         }
     };
@@ -205,6 +207,55 @@ pub(crate) async fn while_bucket_answers<T>(
         biased;
         answer = request => answer,
         silent = signs_of_life => silent,
+    }
+}
+
+/// Whether `bucket` says what lies at `key`.
+async fn answers(bucket: &dyn ObjectStore, key: &Path) -> bool {
+    matches!(bucket.head(key).await, Ok(_) | Err(object_store::Error::NotFound { .. }))
+}
+
+/// Whether the request about `key` that has ended with `error` has timed out, although `bucket` answers
+/// others. Its wait has used up the time for retries, but another try will probably succeed (journal 3922).
+pub(crate) async fn was_lost_alone(
+    bucket: &dyn ObjectStore,
+    key: &Path,
+    error: &object_store::Error,
+) -> bool {
+    // The root of a store may be the bucket itself, which is no object.
+    let key = if key.is_root() { &Path::from(BOOKKEEPING) } else { key };
+    is_timeout(error) && timeout(SIGN_OF_LIFE_TIMEOUT, answers(bucket, key)).await == Ok(true)
+}
+
+/// Writes a small object outside the commit protocol, and once more if the request alone got no answer.
+/// As after any retry, a condition may then fail because of the first request.
+pub fn put_record<'a>(
+    store: &'a dyn ObjectStore,
+    key: &'a Path,
+    payload: PutPayload,
+    options: PutOptions,
+) -> BoxFuture<'a, object_store::Result<PutResult>> {
+    Box::pin(async move {
+        match store.put_opts(key, payload.clone(), options.clone()).await {
+            Err(error) if was_lost_alone(store, key, &error).await => {
+                store.put_opts(key, payload, options).await
+            }
+            outcome => outcome,
+        }
+    })
+}
+
+/// Runs `write`, which opens and completes an upload, and again after an [`UploadConflict`](crate::UploadConflict).
+pub(crate) async fn with_new_uploads<T, F>(write: impl Fn() -> F) -> crate::Result<T>
+where
+    F: Future<Output = crate::Result<T>> + Send,
+{
+    let mut backoff = Backoff::for_commits();
+    loop {
+        match write().boxed().await {
+            Err(error) if error.needs_new_upload() => backoff.wait_after(error).await?,
+            outcome => return outcome,
+        }
     }
 }
 

@@ -334,7 +334,7 @@ class NetCdfExport:
                 if self._series not in theirs.names():
                     unnamed[file] = theirs
                 continue
-            advice = "Choose another name, or remove those. To write a series in several requests, "
+            advice = "Choose another name. To write a series in several requests, "
             advice += "give each the same --series NAME, or in Python series="
             if names := theirs.names():
                 advice += f". This one is named {escape(repr(names[0]))}"
@@ -399,6 +399,6 @@ def _check_counts_as_much(file: Path, new: Path) -> None:
 
 
 def _refusal(
-    file: Path | str, problem: str, advice: str = "Choose another name, or remove this one."
+    file: Path | str, problem: str, advice: str = "Choose another name."
 ) -> DestinationInUse:
     return DestinationInUse(f"{file} is not overwritten: {problem}\n  {advice}")

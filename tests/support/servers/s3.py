@@ -1,6 +1,7 @@
 """A real S3 server over a folder, so that a test can also see the objects as files."""
 
 import contextlib
+import json
 import os
 import socket
 import subprocess
@@ -33,7 +34,8 @@ def client_env(endpoint: str) -> dict[str, str]:
 
 
 class S3Server(contextlib.AbstractContextManager):
-    def __init__(self, home: Path, host="127.0.0.1", port=None):
+    def __init__(self, home: Path, host="127.0.0.1", port=None, other_keys=()):
+        """Each of the `other_keys` has all rights, and its own name in reverse as its secret."""
         self.folder = home / "buckets"
         self.folder.mkdir(parents=True, exist_ok=True)
         self.host = host
@@ -41,6 +43,10 @@ class S3Server(contextlib.AbstractContextManager):
         self.endpoint = f"http://{host}:{self.port}"
         self.env = client_env(self.endpoint)
         listen = ("--port", f"{host}:{self.port}", "--quiet", "--keep-alive")
+        if other_keys:
+            users = {key: dict(access=key, secret=key[::-1], role="admin") for key in other_keys}
+            (home / "users.json").write_text(json.dumps({"accessAccounts": users}))
+            listen += ("--iam-dir", str(home))
         self.process = subprocess.Popen(
             [ROOT / ".tools/bin/versitygw", *listen, "posix", self.folder],
             env=os.environ | {"ROOT_ACCESS_KEY": KEY, "ROOT_SECRET_KEY": SECRET},

@@ -9,8 +9,8 @@ use std::{fmt, str::FromStr};
 
 use anyhow::{Context, Result, bail};
 use futures::TryStreamExt;
-use gridshift_storage::{Error, Location, OsStores, StoreProvider};
-use object_store::{ObjectMeta, ObjectStoreExt, path::Path as Key};
+use gridshift_storage::{Error, Location, OsStores, StoreProvider, put_record};
+use object_store::{ObjectMeta, ObjectStoreExt, PutOptions, path::Path as Key};
 
 use super::host_name::host_name;
 use crate::{options::NodeArgs, output::UsageError};
@@ -31,7 +31,8 @@ impl Launch {
     pub async fn record(cluster: &Location, kind: &str) -> Result<Self> {
         let launch = Self(format!("{kind}-{:08x}", rand::random::<u32>()));
         let text = format!("{HEADING}{}", OsStores.resolve_links(cluster).await?);
-        let written = cluster.open()?.put(&launch.key(), text.into()).await;
+        let written =
+            put_record(&*cluster.open()?, &launch.key(), text.into(), PutOptions::default()).await;
         written.map_err(|cause| Error::store("write to", cluster, cause))?;
         Ok(launch)
     }

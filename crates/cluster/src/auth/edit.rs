@@ -14,7 +14,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use gridshift_storage::Location;
+use gridshift_storage::{Location, put_record};
 use object_store::{
     Error::{AlreadyExists, NotFound, Precondition},
     ObjectStoreExt, PutMode, UpdateVersion,
@@ -59,7 +59,7 @@ impl Edit {
                 }
             }
             Self::Object { cluster, name, mode } => {
-                match cluster.open()?.put_opts(&name.into(), text.into(), mode.into()).await {
+                match put_record(&*cluster.open()?, &name.into(), text.into(), mode.into()).await {
                     Err(AlreadyExists { .. } | Precondition { .. }) => Ok(false),
                     put => Ok(put.map(|_| true)?),
                 }

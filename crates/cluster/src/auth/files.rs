@@ -10,7 +10,7 @@ use std::{
     path::Path,
 };
 
-use gridshift_storage::{Location, Purpose, Volume};
+use gridshift_storage::{Location, Purpose, Volume, put_record};
 use object_store::PutMode;
 use tempfile::NamedTempFile;
 
@@ -83,7 +83,7 @@ pub(super) async fn write(
         on_volume(&path, bytes, write).await
     } else {
         let mode = if kind == FileKind::Secret { PutMode::Create } else { PutMode::Overwrite };
-        match cluster.open()?.put_opts(&name.into(), text.into(), mode.into()).await {
+        match put_record(&*cluster.open()?, &name.into(), text.into(), mode.into()).await {
             Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => Ok(()),
             Err(error) => Err(error.into()),
         }

@@ -25,7 +25,7 @@ use std::{
 
 use bytes::Bytes;
 use gridshift_runtime::Host;
-use gridshift_storage::{Cache, Location, Purpose, is_bucket_full};
+use gridshift_storage::{Cache, Location, Purpose, is_bucket_full, put_record};
 use object_store::{
     ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutOptions, PutPayload, path::Path,
 };
@@ -178,7 +178,9 @@ impl MetaStore {
         let mut evictable = None;
         loop {
             let error =
-                match self.objects.put_opts(&key.into(), payload.clone(), options.clone()).await {
+                match put_record(&*self.objects, &key.into(), payload.clone(), options.clone())
+                    .await
+                {
                     Ok(_) => return Ok(true),
                     Err(object_store::Error::AlreadyExists { .. }) => return Ok(false),
                     Err(error) => error,

@@ -76,7 +76,7 @@ pub async fn write_synthetic(
         .is_some()
     {
         let problem = format!("{dest} is not empty");
-        return Err(InvalidRequest::option("DEST", problem, "remove it, or name another").into());
+        return Err(InvalidRequest::option("DEST", problem, "name a new or empty folder").into());
     }
     let put = |key: String, bytes: bytes::Bytes| async move {
         let put = store.put(&key.as_str().into(), bytes.into()).await;

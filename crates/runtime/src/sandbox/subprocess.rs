@@ -12,7 +12,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use gridshift_storage::{OsStores, StoreWatch};
+use gridshift_storage::{OsStores, StoreWatch, credentials_known_to_child};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{io::AsyncWriteExt, time::timeout};
 
@@ -94,6 +94,7 @@ pub fn command() -> io::Result<Command> {
         .env("MALLOC_MMAP_THRESHOLD_", (256 << 10).to_string())
         // A backtrace would need memory, and would push the message out of what is kept of stderr.
         .env("RUST_BACKTRACE", "0")
+        .envs([credentials_known_to_child()])
         .stdin(Stdio::piped())
         .stdout(Stdio::piped())
         .stderr(Stdio::piped());

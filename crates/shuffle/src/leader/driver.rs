@@ -480,7 +480,7 @@ impl LeaderDriver {
             let advice = match unsealed {
                 Unsealed::Versions(_) if self.attempt.task.pipeline.is_dependent() => {
                     "\n  That may be an intermediate result in DEST. If the next run fails too, write to \
-                     a new DEST, or remove this one."
+                     a new DEST, or pass --overwrite."
                 }
                 _ => "",
             };

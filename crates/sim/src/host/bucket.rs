@@ -6,9 +6,9 @@ use std::{fmt, io, sync::Arc, sync::atomic::AtomicU64, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt};
-use gridshift_storage::Location;
+use gridshift_storage::{Location, UploadConflict};
 use object_store::{
-    Error, ObjectStore, ObjectStoreExt, PutOptions, PutResult, Result, memory::InMemory,
+    Error, ObjectStore, ObjectStoreExt, PutMode, PutOptions, PutResult, Result, memory::InMemory,
     path::Path, prefix::PrefixStore,
 };
 use parking_lot::Mutex;
@@ -58,6 +58,11 @@ pub(crate) fn resolve_now<T>(request: impl Future<Output = T>) -> T {
 pub(crate) fn reset() -> Error {
     let source = io::Error::from(io::ErrorKind::ConnectionReset).into();
     Error::Generic { store: "simulated", source }
+}
+
+/// What a bucket's client makes of a 409 that it does not retry itself.
+pub(crate) fn conflict() -> Error {
+    Error::Generic { store: "simulated", source: UploadConflict.into() }
 }
 
 impl Bucket {
@@ -228,6 +233,12 @@ impl SimStore {
     }
 
     pub(super) fn write(&self, key: &Path, bytes: Bytes, how: PutOptions) -> Result<PutResult> {
+        if how.mode != PutMode::Overwrite
+            && self.world.has(Condition::ConflictingWrites)
+            && self.world.one_in(4)
+        {
+            return Err(conflict());
+        }
         if self.is_full_for(key) {
             let source = io::Error::from(io::ErrorKind::StorageFull).into();
             return Err(Error::Generic { store: "simulated", source });

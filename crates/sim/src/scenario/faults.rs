@@ -104,6 +104,8 @@ pub enum FaultKind {
     CorruptLinks,
     /// The nodes' store requests fail, are delayed or lose their replies, at random.
     FlakyStore,
+    /// Some conditional writes of any node are refused with 409, and have no effect.
+    ConflictingWrites,
     /// The nodes reach each other, but not the store.
     NoStore,
     /// Nobody reaches the store.

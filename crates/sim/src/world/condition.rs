@@ -27,6 +27,8 @@ pub(crate) enum Condition {
     CorruptLinks(Pid),
     /// The process's store requests fail, are delayed or lose their replies, at random.
     FlakyStore(Pid),
+    /// Some conditional writes are refused with 409, and have no effect.
+    ConflictingWrites,
     /// The process's store requests hang.
     NoStore(Pid),
     /// Every store request fails.

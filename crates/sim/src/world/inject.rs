@@ -102,6 +102,7 @@ impl Fault {
                 .collect(),
             FaultKind::FlakyNetwork => vec![C::FlakyNetwork(pid)],
             FaultKind::CorruptLinks => vec![C::CorruptLinks(pid)],
+            FaultKind::ConflictingWrites => vec![C::ConflictingWrites],
             FaultKind::FlakyStore => vec![C::FlakyStore(pid)],
             FaultKind::NoStore => vec![C::NoStore(pid)],
             FaultKind::StoreGone => vec![C::StoreGone],

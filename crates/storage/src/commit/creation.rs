@@ -17,7 +17,7 @@ use super::{
     client::place::replacing,
     records::{envelope, layout},
 };
-use crate::{Fence, Result, UploadKind};
+use crate::{Fence, Result, UploadKind, retry::with_new_uploads};
 
 impl Destination {
     /// Makes `ours` the claim unless DEST has one, and returns the claim that stands.
@@ -32,7 +32,8 @@ impl Destination {
         if self.has_placeholders() {
             Box::pin(self.replace_placeholder(&bytes)).await?;
         } else {
-            Box::pin(self.upload_claim(bytes)).await?;
+            self.check_publishing_is_conditional().await?;
+            with_new_uploads(|| self.upload_claim(bytes.clone())).await?;
         }
         self.claim_record().await?.ok_or_else(|| self.fenced(Fence::Wiped))
     }
@@ -69,7 +70,6 @@ impl Destination {
 
     async fn upload_claim(&self, claim: Bytes) -> Result<()> {
         let (client, key) = (&self.client, layout::claim());
-        self.check_publishing_is_conditional().await?;
         let (upload, listed) = join!(client.open_upload(&key, claim), client.open_uploads(&key));
         let Some(upload) = upload? else { return Ok(()) };
         let can_list = listed.is_ok();

@@ -26,7 +26,7 @@ use crate::{
     fs::{MAX_KEY_DEPTH, Trash, if_found},
 };
 
-pub(super) const REPLACED: &str = "was deleted, and holds a new result by now";
+pub(super) const REPLACED: &str = "was deleted, and holds a new result by now\n  That result is left as it is. Look at it before you run the same command again.";
 
 /// What a deletion is told beside the claim that it is for.
 #[derive(Clone, Copy)]
@@ -323,7 +323,7 @@ impl Deleter<'_> {
             return Err(self.dest.occupied(REPLACED.into()));
         }
         if claim.as_ref().is_some_and(|tombstone| tombstone.nonce != self.nonce) {
-            let problem = "is being deleted by another process. If that has ended, delete it again";
+            let problem = "is being deleted by another process\n  Once that has ended, run the same command again.";
             return Err(self.dest.occupied(problem.into()));
         }
         Ok(claim.is_some() || self.id.is_none())

@@ -64,7 +64,7 @@ mod removal;
 mod rename;
 mod renamed_chunks;
 mod repair;
-mod replace;
+pub(crate) mod replace;
 mod replacement;
 mod repository;
 mod resubmission;

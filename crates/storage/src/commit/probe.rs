@@ -15,7 +15,10 @@ use super::{
     },
     records::layout::{self, Revision},
 };
-use crate::{Error, Location, Result, Upload, error::StoreErrorKind, location::bad, panics};
+use crate::{
+    Error, Location, Result, Upload, error::StoreErrorKind, location::bad, panics,
+    retry::with_new_uploads,
+};
 
 /// How many writers race for one key in [`Destination::probe`].
 const RACING_WRITERS: usize = 16;
@@ -80,10 +83,12 @@ impl Destination {
     async fn ignores_completion_condition(&self) -> Result<bool> {
         let (client, key) = (&self.client, probe_key());
         client.write(&key, Bytes::new()).await?;
-        if let Some(upload) = client.open_upload(&key, CONTENT).await? {
+        let complete = || async {
+            let Some(upload) = client.open_upload(&key, CONTENT).await? else { return Ok(None) };
             let upload = Upload { trusts_condition: true, ..upload };
-            client.complete(&key, &upload, &PutMode::Create, 0).await?;
-        }
+            client.complete(&key, &upload, &PutMode::Create, 0).await
+        };
+        with_new_uploads(complete).await?;
         let len = client.len(&key).await?;
         client.remove(&BOOKKEEPING.into(), vec![key]).await.map(|()| len != Some(0))
     }

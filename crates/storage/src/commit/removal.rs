@@ -37,7 +37,7 @@ use super::{
 };
 use crate::{
     Error, Result, Upload, UploadKind,
-    error::StoreErrorKind,
+    error::{StoreErrorKind, needs_new_upload},
     fs::{CONCURRENT_DELETES, Trash},
 };
 
@@ -304,9 +304,15 @@ impl Destination {
         let attempts = AtomicUsize::new(0);
         let complete = || async {
             attempts.fetch_add(1, SeqCst);
-            if_applied(client.bucket.writes.complete(marker, mode).await)
+            match client.bucket.writes.complete(marker, mode).await {
+                // The next round opens one.
+                Err(error) if needs_new_upload(&error) => Ok(None),
+                outcome => if_applied(outcome),
+            }
         };
-        let Some(version) = client.retry("publish", key, 0, complete).await? else {
+        // A repeat after a timeout would leave the marker in doubt, and its key guarded for 15 minutes.
+        // The next deletion can settle the first request instead (journal 3922).
+        let Some(version) = client.retry_with(false, "publish", key, 0, complete).await? else {
             // The refusal of a repeat says nothing of the first request.
             let is_revoked = client.abort_one(key, &marker.id).await.unwrap_or(false);
             return Ok(match attempts.into_inner() {

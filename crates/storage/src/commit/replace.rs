@@ -21,7 +21,7 @@ use super::{
     Destination, MetadataFormat, Staged,
     claim::ClaimRecord,
     client::{CONCURRENT_COMMIT_REQUESTS, each, listing::LISTING_BYTES, place::Move},
-    deleter::DeleteOptions,
+    deleter::{DeleteOptions, REPLACED},
     is_bookkeeping,
     ownership::Documents,
     publish::Replacing,
@@ -35,6 +35,47 @@ use crate::{Error, Result};
 
 /// How often a result is staged, if deletions keep removing it.
 const MAX_ATTEMPTS: usize = 3;
+const RACE_ADVICE: &str = "Once that has ended, run the same command again.";
+
+/// The claims of a DEST and of the hidden folder beside it, at one moment.
+pub struct OverwriteClaims {
+    dest: Option<ClaimRecord>,
+    hidden: Option<ClaimRecord>,
+}
+
+impl OverwriteClaims {
+    /// Reads the claims of `dest` and of its `hidden` folder.
+    pub async fn read(dest: &Destination, hidden: &Destination) -> Result<Self> {
+        let (dest, hidden) = futures::try_join!(dest.claim_record(), hidden.claim_record())?;
+        Ok(Self { dest, hidden })
+    }
+
+    /// Whether an overwrite has begun, and has not removed its hidden folder.
+    pub fn is_unfinished(&self) -> bool {
+        self.hidden.is_some()
+    }
+
+    /// Whether either folder has got another claim or a tombstone since `earlier`.
+    pub fn differ_from(&self, earlier: &Self) -> bool {
+        let states = |claims: &Self| {
+            [&claims.dest, &claims.hidden]
+                .map(|claim| claim.as_ref().map(|claim| (claim.id, claim.is_deleted)))
+        };
+        states(self) != states(earlier)
+    }
+
+    /// Whether an earlier overwrite was unfinished at the `start` of this one, and DEST has got no result
+    /// since but that overwrite's. This one is meant to replace that result too (journal 3923).
+    pub fn follow_from(&self, start: &Self) -> bool {
+        start.hidden.as_ref().is_some_and(|unfinished| {
+            self.dest.as_ref().is_none_or(|now| {
+                now.is_deleted
+                    || start.dest.as_ref().is_some_and(|then| then.id == now.id)
+                    || now.is_copy && now.request_hash == unfinished.request_hash
+            })
+        })
+    }
+}
 
 /// The steps in which a new result appears.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -121,7 +162,7 @@ impl Destination {
 
     /// The error for a new result that is not the one that its overwrite has computed.
     pub fn taken(&self) -> Error {
-        self.occupied("was removed by another overwrite".into())
+        self.occupied(format!("was removed by another overwrite\n  {RACE_ADVICE}"))
     }
 
     /// Copies the result `new` to the staging of the future claim `id` in `dest`. The copies are that
@@ -212,10 +253,12 @@ impl Destination {
         let (own, others): (Vec<_>, Vec<_>) =
             staged.into_iter().partition(|key| key.prefix_matches(&folder));
         if own.len() < files.len() {
-            return Err(self.occupied("has been deleted or replaced by another command".into()));
+            return Err(self.occupied(format!(
+                "has been deleted or replaced by another command\n  {RACE_ADVICE}"
+            )));
         }
         if !self.create_claim_once(&claim).await?.is_live(id) {
-            return Err(self.occupied("was deleted, and holds another new result by now".into()));
+            return Err(self.occupied(REPLACED.into()));
         }
         self.exclude_earlier_deleters().await?;
         self.client.remove(&layout::bookkeeping(), others).await?;

@@ -373,7 +373,7 @@ impl RepositoryFiles<'_> {
         format: &dyn MetadataFormat,
     ) -> Result<Vec<(String, Bytes)>> {
         use super::records::expected_object::ExpectedObject::{Bytes, Document};
-        const CHANGED: &str = "it was changed or removed while a job ran";
+        use crate::error::CHANGED_UNDER_JOB as CHANGED;
         let dest = self.0;
         let Some(contents) = dest.recorded_contents(claim).await? else {
             return Err(dest.client.damaged(&layout::contents(Revision::of(claim)), CHANGED));

@@ -17,6 +17,7 @@ use crate::{
     Error, Result, UploadKind,
     error::is_full,
     fs::{OpenRoot, if_found},
+    retry::with_new_uploads,
 };
 
 /// How often a tombstone is staged, because a job that ends sweeps its folder.
@@ -29,7 +30,7 @@ impl Destination {
         // Releases that know no tombstone take this one for the claim of another request.
         let tombstone = ClaimRecord { is_deleted: true, request_hash: 0, ..claim };
         if !self.client.is_file_system() {
-            return self.upload_tombstone(tombstone).await;
+            return with_new_uploads(|| self.upload_tombstone(tombstone.clone())).await;
         }
         let tombstone = envelope::encode(&tombstone);
         // It is staged while the claim is live, so whoever deletes the result removes it from there.
@@ -55,7 +56,7 @@ impl Destination {
                 return Ok(());
             }
         }
-        Err(self.occupied("was not deleted: jobs keep running there".into()))
+        Err(self.occupied("was not deleted: jobs keep running there\n  Try again later.".into()))
     }
 
     /// The tombstone of a bucket replaces only the version of the claim that was read. Some S3 servers
@@ -85,7 +86,7 @@ impl Destination {
                 return Ok(());
             }
         }
-        Err(client.damaged(&key, "its ETag keeps changing"))
+        Err(self.occupied("was not deleted: its claim keeps changing\n  Try again later.".into()))
     }
 
     /// The tombstone of a full volume: the claim's file gets a hole of one byte at its end, which

@@ -51,6 +51,11 @@ impl<'a> Bucket<'a> {
         Some((Self { service, scheme, name, anonymous: name != authority }, key))
     }
 
+    /// The bucket's URL, with any `anonymous@`.
+    pub fn url(&self) -> String {
+        format!("{}://{}{}", self.scheme, if self.anonymous { ANONYMOUS } else { "" }, self.name)
+    }
+
     /// The name of an Azure container, and its account if the URL has one.
     pub fn container_and_account(&self) -> (&'a str, Option<&'a str>) {
         let Some((container, host)) = self.name.split_once('@') else { return (self.name, None) };

@@ -14,7 +14,7 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use http::{HeaderMap, HeaderValue, Method, StatusCode, header};
 use http_body_util::{BodyExt, Collected, Limited};
 use object_store::{
@@ -27,7 +27,8 @@ use reqwest::{Url, dns, redirect};
 
 use super::{
     Service,
-    options::Options,
+    credentials::Options,
+    error_page::with_error_code_only,
     regions::{self, SignedRegion},
     trickle::unless_trickling,
     uploads::MIN_WINDOWED_BYTES,
@@ -44,8 +45,6 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
 const REQUEST_TIMEOUT: Duration = Duration::from_hours(1);
 const MAX_REDIRECTS: usize = 10;
-/// How much of an error page is searched for its code.
-const MAX_ERROR_BYTES: usize = 4096;
 /// The response to an upload has at most an error page. A longer one is dropped.
 const MAX_UPLOAD_RESPONSE_BYTES: usize = 64 << 10;
 /// An upload's progress is seen in pieces of this size.
@@ -61,7 +60,7 @@ pub(super) fn unservable(problem: impl Into<String>) -> HttpError {
 }
 
 /// What the requests to one store carry, and where they may be redirected.
-pub(super) struct Rules {
+pub(crate) struct Rules {
     service: Service,
     /// A web server's credentials, by the URL that they hold under. The longest URL comes last.
     credentials: Vec<(Location, WebCredentials)>,
@@ -91,7 +90,7 @@ impl Rules {
     pub const REDIRECTS: &str = "redirects";
 
     /// The rules for a store with these `options`, which are by URL.
-    pub fn new(
+    pub(super) fn new(
         service: Service,
         options: &BTreeMap<String, Options>,
         confined: bool,
@@ -108,12 +107,11 @@ impl Rules {
             for (name, value) in options {
                 match name.as_str() {
                     "query" => own.query = Some(value.trim_start_matches('?').into()),
-                    "variant" => own.variant = Some(value.clone()),
                     "authorization" => {
                         let value = value.parse().map_err(|_| "its authorization is no header")?;
                         own.authorization.insert(value).set_sensitive(true);
                     }
-                    Self::REDIRECTS => {}
+                    "variant" | Self::REDIRECTS => {}
                     _ => {
                         return Err(format!(
                             "{name} is not query, authorization, variant or redirects"
@@ -121,7 +119,7 @@ impl Rules {
                     }
                 }
             }
-            own.variant = own.variant.or_else(|| variant::of_query(own.query.as_ref()?));
+            own.variant = variant::of_entry(options);
             credentials.push((parse(url)?, own));
         }
         Ok(Self { service, credentials, redirects, confined })
@@ -207,7 +205,9 @@ fn may_lead_up(path: &str) -> bool {
 }
 
 /// A client that follows [`Rules`]. `object_store`'s own follows every redirect.
-#[derive(Debug)]
+///
+/// A request may carry renewed rules among its extensions.
+#[derive(Clone, Debug)]
 pub(super) struct GuardedClient {
     inner: reqwest::Client,
     /// For large bodies, and for long work. The other client's read timeout runs from a request's start.
@@ -366,8 +366,13 @@ fn is_long_work(request: &HttpRequest) -> bool {
     let is_copy = request.headers().keys().any(|name| name.as_str().ends_with("-copy-source"));
     let query = request.uri().query().unwrap_or_default();
     is_copy
-        || request.method() == Method::POST && query.contains("uploadId=")
+        || completes_multipart_upload(request)
         || request.method() == Method::PUT && query.contains("comp=blocklist")
+}
+
+pub(super) fn completes_multipart_upload(request: &HttpRequest) -> bool {
+    request.method() == Method::POST
+        && request.uri().query().is_some_and(|query| query.contains("uploadId="))
 }
 
 /// reqwest's errors say only that a request failed, so their root cause is shown.
@@ -393,6 +398,15 @@ fn has_plain_range(headers: &HeaderMap) -> bool {
 #[async_trait]
 impl HttpService for GuardedClient {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        match request.extensions().get::<Arc<Rules>>().cloned() {
+            Some(rules) => Self { rules, ..self.clone() }.serve(request).await,
+            None => self.serve(request).await,
+        }
+    }
+}
+
+impl GuardedClient {
+    async fn serve(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         if self.rules.confined && may_lead_up(request.uri().path()) {
             return Err(unservable("its name may lead out of its folder"));
         }
@@ -418,27 +432,6 @@ impl HttpService for GuardedClient {
             _ => with_error_code_only(response, &signed).await,
         }
     }
-}
-
-/// `response`, whose body has only the `<Code>` that S3, GCS and Azure all send. It is an error if
-/// the request was `signed` for the wrong region.
-async fn with_error_code_only(
-    response: HttpResponse,
-    signed: &SignedRegion,
-) -> Result<HttpResponse, HttpError> {
-    let (parts, body) = response.into_parts();
-    let (mut pieces, mut start) = (body.bytes_stream().fuse(), Vec::new());
-    while start.len() < MAX_ERROR_BYTES
-        && let Ok(Some(piece)) = pieces.try_next().await
-    {
-        start.extend(piece);
-    }
-    let start = String::from_utf8_lossy(&start);
-    let code = start.split_once("<Code>").and_then(|(_, rest)| rest.split_once("</Code>"));
-    let code = code.filter(|(code, _)| code.chars().all(|c| c.is_ascii_alphanumeric()));
-    signed.check(parts.status, &parts.headers, code.map(|(code, _)| code))?;
-    let body = code.map(|(code, _)| format!("<Error><Code>{code}</Code></Error>"));
-    Ok(HttpResponse::from_parts(parts, body.unwrap_or_default().into()))
 }
 
 /// Resolves a host to its addresses in a random order, which spreads connections over a store's

@@ -8,19 +8,21 @@
 //!                       └──────────── slow down ──── "slow down"      out of errors
 //! ```
 //!
+//! Above those clients, a request is sent again with renewed `credentials`, or after one of the `conflicts`.
 //! Large writes wait in an `UploadWindow` in the same way. `CheckedListings` sees each page of a listing.
 //!
 //! The measurements are in journal 053, and the rules for credentials in journal 125.
 
-mod aws_profile;
 mod bucket;
 mod client;
 mod conditional;
+mod conflicts;
 mod connect;
+mod credentials;
+mod error_page;
 mod guard;
 mod hedging;
 mod listings;
-mod options;
 mod regions;
 mod trickle;
 mod uploads;
@@ -42,6 +44,8 @@ pub(crate) use self::{
 };
 pub use self::{
     conditional::{ConditionalWrites, Upload, UploadKind, UploadPart},
+    conflicts::UploadConflict,
+    credentials::credentials_known_to_child,
     window::RequestPermit,
 };
 

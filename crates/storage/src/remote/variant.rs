@@ -7,6 +7,8 @@ use std::sync::LazyLock;
 
 use regex::Regex;
 
+use super::credentials::Options;
+
 /// The parameters that sign a URL or say who asks.
 const CREDENTIALS: &str = "(?i:x-(amz|goog)-.*|awsaccesskeyid|googleaccessid|key-pair-id|expires|sig|\
     signature|(.*[-_])?(auth|authorization|credentials?|password|secret)|.*token|(access|api)[-_]?key)";
@@ -15,6 +17,11 @@ const SIGNED: [(&str, &str); 2] = [
     ("sig", "s[eiprstv]|s(pr|rt|ip|dd|es|cid|[au]oid)|sk([eotsv]|[ot]id)"),
     ("Key-Pair-Id", "Policy"),
 ];
+
+/// Names the data that the entry of a web server selects, if its query is more than a signature.
+pub(super) fn of_entry(entry: &Options) -> Option<String> {
+    entry.get("variant").cloned().or_else(|| of_query(entry.get("query")?.trim_start_matches('?')))
+}
 
 /// The sorted parameters of `query` that may select the data, if it has any.
 pub(super) fn of_query(query: &str) -> Option<String> {

@@ -4,6 +4,7 @@ mod netcdf;
 mod overwrite;
 mod progress;
 mod renames;
+mod repeated_overwrite;
 mod run;
 mod summary;
 mod trace;

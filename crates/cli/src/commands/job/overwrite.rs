@@ -41,6 +41,11 @@ const REMOVAL_ATTEMPTS: usize = 8;
 const LOCK_ATTEMPTS: usize = 80;
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(100);
 
+/// Where the job of an overwrite writes, for the DEST with this `name` in `parent`.
+pub fn hidden_folder(parent: &Location, name: &str) -> Location {
+    parent.join(&format!(".{name}.gridshift-new"))
+}
+
 /// A replacement of one DEST that has begun.
 pub struct Overwrite {
     dest: Location,
@@ -65,7 +70,7 @@ impl Overwrite {
         let Some((parent, name)) = dest.split_name() else {
             bail!(UsageError(format!("cannot overwrite {dest}: there is no place beside it")));
         };
-        let staging = parent.join(&format!(".{name}.gridshift-new"));
+        let staging = hidden_folder(&parent, name);
         let held = match dest.as_path() {
             Some(dest) => Some(lock(dest).await?),
             None => None,
@@ -223,7 +228,7 @@ async fn lock(dest: &Path) -> Result<File> {
         }
         sleep(LOCK_RETRY_DELAY).await;
     }
-    let problem = "is being overwritten by another command".into();
+    let problem = "is being overwritten by another command\n  Wait for that to end.".into();
     bail!(Error::Occupied { dest: location_of(dest)?, problem })
 }
 

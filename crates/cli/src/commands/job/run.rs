@@ -15,6 +15,7 @@ use super::{
     netcdf::{NetCdfWriter, is_netcdf},
     overwrite::{Overwrite, discard},
     renames::Renamer,
+    repeated_overwrite::after_earlier_overwrite,
     summary::{JobOutput, print_files},
     trace::{self, TraceFile},
 };
@@ -247,8 +248,13 @@ impl Runner {
     }
 
     async fn overwrite(&self, submission: Submission) -> Result<ExitState> {
-        let dest = submission.dest.to_string();
-        let mut overwrite = Overwrite::begin(&submission, self.renamer()).await?;
+        let once = || Box::pin(self.overwrite_once(&submission));
+        let status = after_earlier_overwrite(&submission.dest, &self.stop, once).await?;
+        Ok(conclude(&JobStatus { dest: submission.dest.to_string(), ..status }, self.output))
+    }
+
+    async fn overwrite_once(&self, submission: &Submission) -> Result<JobStatus> {
+        let mut overwrite = Overwrite::begin(submission, self.renamer()).await?;
         let mut status = loop {
             let staged = Submission { dest: overwrite.staging.clone(), ..submission.clone() };
             let ending = self.run_in_staging(staged, overwrite.replaced()).await;
@@ -267,7 +273,7 @@ impl Runner {
             status.warnings.extend(listing::list_again(&submission.dest).await);
             status.warnings.extend(finished?);
         }
-        Ok(conclude(&JobStatus { dest, ..status }, self.output))
+        Ok(status)
     }
 
     async fn write_netcdf(&self, submission: Submission) -> Result<ExitState> {

@@ -18,6 +18,7 @@ mod submit;
 
 use std::{sync::Arc, time::Duration};
 
+use futures::FutureExt;
 use gridshift_failure::FailureKind;
 use gridshift_runtime::NodeId;
 use gridshift_scheduler::{EndReason, FaultLog, UserShare};
@@ -147,7 +148,7 @@ impl ClientApi {
                 ClientRequest::ShutDown => self.shut_down(&caller),
             }
         };
-        Some(match scope.within(timeout(max_wait, Box::pin(handling))).await? {
+        Some(match scope.within(timeout(max_wait, handling.boxed())).await? {
             Ok(response) => response.unwrap_or_else(ClientResponse::from),
             Err(_) if scheduler.is_ready() => ClientResponse::Pending,
             Err(_) => ClientResponse::Unavailable(

@@ -241,7 +241,7 @@ pub(super) async fn admit_user(
         Privacy::LeftOpen => {
             let refusal = format!(
                 "every account can enter the folder {location}, and the nodes cannot close it\n  \
-                 Remove it so that they make it, or choose a new folder inside it as DEST."
+                 Choose a new folder inside it as DEST. If it is empty, you may remove it so that they make it."
             );
             return Err(Error::refused(FailureKind::DestConflict, refusal));
         }

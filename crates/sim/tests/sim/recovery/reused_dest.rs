@@ -19,3 +19,12 @@ fn a_dest_whose_copies_have_lost_their_answers_takes_a_new_result() {
     assert!(sweep.violations.is_empty(), "{:#?}", sweep.violations);
     assert!(sweep.coverage.values().all(|&runs| runs > 0), "{:?}", sweep.coverage);
 }
+
+/// The coordinator is killed too, so that a lease and a job's record are written among the conflicts.
+#[test]
+fn conflicting_writes_fail_no_job() {
+    let conflicts =
+        fault(FaultTarget::Actor, FaultKind::ConflictingWrites, (FaultPhase::Recording, 0), 600);
+    let kill = fault(FaultTarget::Coordinator, FaultKind::Kill, (FaultPhase::Committing, 0), 5);
+    checked_runs(&scenario(rechunk(), &[conflicts, kill]), never_fails);
+}

@@ -10,10 +10,7 @@ use std::{
     io,
     ops::Range,
     os::unix::fs::FileExt,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::Arc,
 };
 
 use bytes::Bytes;
@@ -29,12 +26,12 @@ use self::place::Bucket;
 use super::{RecordBudget, records::envelope};
 use crate::{
     Backoff, Error, Location, Result, UploadKind,
-    error::{is_bucket_full, is_full},
+    error::{CHANGED_UNDER_JOB, is_bucket_full, is_full},
     fs::{Links, OpenRoot, SyncBeforeRead},
     multipart::unseen_bytes,
     read::bulk_stat::bulk_stat,
     remote::PlainWrites,
-    retry::{Patience, with_deadline, within},
+    retry::{Patience, was_lost_alone, with_deadline, within},
 };
 
 /// How many requests one step of the commit protocol keeps in flight to DEST.
@@ -137,8 +134,7 @@ impl DestClient {
         self.retry_read(key, range.end - range.start, get, |object| content_of(key, object)).await
     }
 
-    /// Like [`Self::retry`], for a `get` and the reading of its body. One stalled body takes all the time
-    /// for retries, although its store does answer. So if they end in a body, they begin once more.
+    /// Like [`Self::retry`], for a `get` and the reading of its body.
     async fn retry_read<T, G, B>(
         &self,
         key: &Path,
@@ -150,17 +146,10 @@ impl DestClient {
         G: Future<Output = object_store::Result<Option<GetResult>>>,
         B: Future<Output = object_store::Result<T>>,
     {
-        let has_answered = AtomicBool::new(false);
         let read = || async {
-            has_answered.store(false, Relaxed);
             let Some(object) = get().await? else { return Ok(None) };
-            has_answered.store(!self.is_file_system(), Relaxed);
             read_body(object).await.map(Some)
         };
-        match self.retry("read", key, len, read).await {
-            Err(error) if error.is_transient() && has_answered.load(Relaxed) => {}
-            outcome => return outcome,
-        }
         self.retry("read", key, len, read).await
     }
 
@@ -194,7 +183,7 @@ impl DestClient {
         let one_of_each: Vec<_> = by_folder.into_values().collect();
         let synced = each(&one_of_each, concurrency, |key| async {
             let len = self.durable_len(key).await?;
-            len.ok_or_else(|| self.damaged(key, "it was removed while a job ran"))
+            len.ok_or_else(|| self.damaged(key, CHANGED_UNDER_JOB))
         });
         synced.await.map(drop)
     }
@@ -272,14 +261,14 @@ impl DestClient {
             return Ok(None);
         }
         let (held, _) = futures::try_join!(self.read(key, max_bytes), self.durable_len(key))?;
-        held.map(Some).ok_or_else(|| self.damaged(key, "it was removed while a job ran"))
+        held.map(Some).ok_or_else(|| self.damaged(key, CHANGED_UNDER_JOB))
     }
 
     /// Writes an empty object unless there is one at `key`, of any length. Reads nothing.
     pub async fn create_empty(&self, key: &Path) -> Result<()> {
         if !self.put_if_absent(key, &Bytes::new()).await? {
             let len = self.durable_len(key).await?;
-            len.ok_or_else(|| self.damaged(key, "it was removed while a job ran"))?;
+            len.ok_or_else(|| self.damaged(key, CHANGED_UNDER_JOB))?;
         }
         Ok(())
     }
@@ -327,9 +316,25 @@ impl DestClient {
         Ok(())
     }
 
-    /// Runs `request`, which moves about `len` bytes unseen, with [`Backoff::for_commits`].
-    pub async fn retry<T, F>(
+    /// Runs `request`, which moves about `len` bytes unseen, with [`Backoff::for_commits`]. In a bucket
+    /// the retries begin once more after a timeout that has struck this request alone.
+    pub fn retry<T, F>(
         &self,
+        action: &'static str,
+        key: &Path,
+        len: u64,
+        request: impl Fn() -> F,
+    ) -> impl Future<Output = Result<T>>
+    where
+        F: Future<Output = object_store::Result<T>>,
+    {
+        self.retry_with(!self.is_file_system(), action, key, len, request)
+    }
+
+    /// Like [`Self::retry`], but a timeout is final unless the retries `may_begin_again`.
+    pub async fn retry_with<T, F>(
+        &self,
+        mut may_begin_again: bool,
         action: &'static str,
         key: &Path,
         len: u64,
@@ -342,12 +347,15 @@ impl DestClient {
         let mut backoff = Backoff::for_commits();
         loop {
             // Boxed, or the futures of all callers would each hold a whole request.
-            let error =
+            let cause =
                 match within(patience, &name, &mut backoff.waited, Box::pin(request())).await {
                     Ok(answer) => return Ok(answer),
-                    Err(cause) => Error::store(action, &name, cause),
+                    Err(cause) => Box::new(cause),
                 };
-            backoff.wait_after(error).await?;
+            if may_begin_again && Box::pin(was_lost_alone(&*self.store, key, &cause)).await {
+                (backoff, may_begin_again) = (Backoff::for_commits(), false);
+            }
+            backoff.wait_after(Error::Store { action, object: name.to_string(), cause }).await?;
         }
     }
 

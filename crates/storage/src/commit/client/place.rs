@@ -5,7 +5,10 @@ mod completions;
 use std::sync::{Arc, Once};
 
 use bytes::Bytes;
-use futures::future::{join_all, try_join_all};
+use futures::{
+    FutureExt,
+    future::{join_all, try_join_all},
+};
 use object_store::{
     ObjectMeta, ObjectStoreExt, PutMode, RenameOptions, RenameTargetMode, UpdateVersion, path::Path,
 };
@@ -18,7 +21,8 @@ use super::{
     multipart::{part_len, ranges},
 };
 use crate::{
-    BOOKKEEPING, ConditionalWrites, Error, Result, Upload, UploadKind, UploadPart,
+    BOOKKEEPING, Backoff, ConditionalWrites, Error, Result, Upload, UploadKind, UploadPart,
+    error::needs_new_upload,
     multipart::CONCURRENT_UPLOAD_PARTS,
     remote::checksum_attributes,
     retry::{Patience, while_bucket_answers, with_deadline},
@@ -115,53 +119,85 @@ impl DestClient {
         if self.is_file_system() {
             return each(moves, concurrency, |file| self.rename(file)).await;
         }
-        let (mut placed, claim) = (Vec::new(), publisher.map(|own| own.revision.claim));
+        let mut placed = vec![false; moves.len()];
+        let indices: Vec<_> = (0..moves.len()).collect();
+        for batch in indices.chunks(MAX_OPEN_UPLOADS) {
+            let (mut due, mut backoff) = (batch.to_vec(), Backoff::for_commits());
+            while !due.is_empty() {
+                let files: Vec<_> = due.iter().map(|&index| moves[index].clone()).collect();
+                let outcomes =
+                    Box::pin(self.place_batch(publisher, &files, concurrency, &check)).await?;
+                let mut conflict = None;
+                for (index, outcome) in std::mem::take(&mut due).into_iter().zip(outcomes) {
+                    match outcome {
+                        Ok(is_placed) => placed[index] = is_placed,
+                        Err(error) => {
+                            due.push(index);
+                            conflict = Some(error);
+                        }
+                    }
+                }
+                if let Some(error) = conflict {
+                    backoff.wait_after(error).await?;
+                }
+            }
+        }
+        Ok(placed)
+    }
+
+    /// Opens an upload for each file of `batch`, and completes them all after one `check`. A file's own
+    /// error says that it needs a new upload.
+    async fn place_batch<F: Future<Output = Result<()>>>(
+        &self,
+        publisher: Option<Publisher>,
+        batch: &[Move],
+        concurrency: usize,
+        check: &impl Fn() -> F,
+    ) -> Result<Vec<Result<bool>>> {
+        let claim = publisher.map(|own| own.revision.claim);
         let suffix =
             publisher.filter(|_| self.records_uploads()).map(Publisher::suffix).unwrap_or_default();
-        for batch in moves.chunks(MAX_OPEN_UPLOADS) {
-            let name = &format!("{:016x}{suffix}", rand::random::<u64>());
-            let begun = each(batch, concurrency, |file| async move {
-                if self.is_plain_copy(file) {
-                    return Ok((self.copy(file).await?, None));
-                }
-                let takes_source = claim.is_some() && self.takes_source(file);
-                let upload = Box::pin(self.open_copy(file, name)).await?;
-                Ok((false, upload.map(|upload| Upload { takes_source, ..upload })))
-            });
-            let begun: Vec<_> = batch.iter().zip(begun.await?).collect();
-            let uploads: Vec<_> = begun
-                .iter()
-                .filter_map(|(file, (_, upload))| Some((*file, upload.as_ref()?)))
-                .collect();
-            let record = match claim.filter(|_| self.records_uploads()) {
-                Some(claim) => self.record_uploads(claim, name, &uploads).await?,
-                None => None,
-            };
-            if !uploads.is_empty()
-                && let Err(error) = check().await
-            {
-                if self.forget_uploads(record).await.is_ok() {
-                    let uploads: Vec<_> = uploads.iter().map(|&(_, upload)| upload).collect();
-                    self.give_up(uploads).await;
-                }
-                return Err(error);
+        let name = &format!("{:016x}{suffix}", rand::random::<u64>());
+        let begun = each(batch, concurrency, |file| async move {
+            if self.is_plain_copy(file) {
+                return Ok((self.copy(file).await?, None));
             }
-            let completed = each(&begun, concurrency, |(file, (is_copied, upload))| async move {
-                let Some(upload) = upload else { return Ok((*is_copied, None)) };
-                let (is_placed, is_in_doubt) = self.complete_move(file, upload, name).await?;
-                Ok((is_placed, is_in_doubt.then_some((*file, upload))))
-            });
-            let (completed, doubtful): (Vec<_>, Vec<_>) = completed.await?.into_iter().unzip();
-            placed.extend(completed);
-            let doubtful: Vec<_> = doubtful.into_iter().flatten().collect();
-            // Whoever has removed the record has settled its uploads, perhaps by aborting them.
-            if let Some((claim, key)) = claim.zip(record.as_ref())
-                && doubtful.len() < uploads.len()
-                && (doubtful.is_empty() || self.len(key).await?.is_some())
-                && self.record_uploads(claim, name, &doubtful).await?.is_none()
-            {
-                self.forget_uploads(record).await?;
+            let takes_source = claim.is_some() && self.takes_source(file);
+            let upload = self.open_copy(file, name).boxed().await?;
+            Ok((false, upload.map(|upload| Upload { takes_source, ..upload })))
+        });
+        let begun: Vec<_> = batch.iter().zip(begun.await?).collect();
+        let uploads: Vec<_> = begun
+            .iter()
+            .filter_map(|(file, (_, upload))| Some((*file, upload.as_ref()?)))
+            .collect();
+        let record = match claim.filter(|_| self.records_uploads()) {
+            Some(claim) => self.record_uploads(claim, name, &uploads).await?,
+            None => None,
+        };
+        if !uploads.is_empty()
+            && let Err(error) = check().await
+        {
+            if self.forget_uploads(record).await.is_ok() {
+                let uploads: Vec<_> = uploads.iter().map(|&(_, upload)| upload).collect();
+                self.give_up(uploads).await;
             }
+            return Err(error);
+        }
+        let completed = each(&begun, concurrency, |(file, (is_copied, upload))| async move {
+            let Some(upload) = upload else { return Ok((Ok(*is_copied), None)) };
+            let (is_placed, is_in_doubt) = self.complete_move(file, upload, name).await?;
+            Ok((is_placed, is_in_doubt.then_some((*file, upload))))
+        });
+        let (placed, doubtful): (Vec<_>, Vec<_>) = completed.await?.into_iter().unzip();
+        let doubtful: Vec<_> = doubtful.into_iter().flatten().collect();
+        // Whoever has removed the record has settled its uploads, perhaps by aborting them.
+        if let Some((claim, key)) = claim.zip(record.as_ref())
+            && doubtful.len() < uploads.len()
+            && (doubtful.is_empty() || self.len(key).await?.is_some())
+            && self.record_uploads(claim, name, &doubtful).await?.is_none()
+        {
+            self.forget_uploads(record).await?;
         }
         Ok(placed)
     }
@@ -292,6 +328,7 @@ impl DestClient {
 
     /// Completes `upload`, which has `len` bytes, and returns the new version of `key`, unless the store
     /// refuses. An S3 server may state a version that it has not written yet, so callers look at `key`.
+    /// After a conflict the upload is over, and the error [says so](Error::needs_new_upload).
     pub async fn complete(
         &self,
         key: &Path,
@@ -300,41 +337,48 @@ impl DestClient {
         len: u64,
     ) -> Result<Option<UpdateVersion>> {
         let version = self.send_completion(key, upload, mode, len).await?;
-        if version.is_none() {
+        if !matches!(version, Ok(Some(_))) {
             self.give_up([upload]).await;
         }
-        Ok(version)
+        version
     }
 
-    /// Completes the `upload` of `file`. Returns whether that has arrived, and whether it still may.
+    /// Completes the `upload` of `file`. Returns whether that has arrived, or else any conflict that has
+    /// stopped it, and whether it may still arrive.
     async fn complete_move(
         &self,
         file: &Move,
         upload: &Upload,
         batch: &str,
-    ) -> Result<(bool, bool)> {
+    ) -> Result<(Result<bool>, bool)> {
         let version = self.send_completion(&file.to, upload, &file.mode, file.len).await?;
         if self.upload_kind() != UploadKind::Multipart {
-            return Ok((version.is_some(), false));
+            return Ok((version.map(|version| version.is_some()), false));
         }
         // While an S3 server works on a completion, it may answer a repeat of it with success or with
         // an error. So no answer counts (journal 1926).
         let has_arrived = self.is_of_batch(&file.to, batch).await?;
         // A job may lack the permission to abort. The upload is then left to a deleter.
         let is_settled = has_arrived || self.abort_one(&file.to, &upload.id).await.unwrap_or(false);
-        Ok((has_arrived, !is_settled))
+        Ok((if has_arrived { Ok(true) } else { version.map(|_| false) }, !is_settled))
     }
 
+    /// The inner error is a conflict, after which this upload is not tried again.
     async fn send_completion(
         &self,
         key: &Path,
         upload: &Upload,
         mode: &PutMode,
         len: u64,
-    ) -> Result<Option<UpdateVersion>> {
+    ) -> Result<Result<Option<UpdateVersion>>> {
         let complete = || async {
             let complete = self.bucket.writes.complete(upload, mode);
-            if_applied(while_bucket_answers(&*self.store, key, len, complete).await)
+            match if_applied(while_bucket_answers(&*self.store, key, len, complete).await) {
+                Err(cause) if needs_new_upload(&cause) => {
+                    Ok(Err(Error::store("publish", self.name(key), cause)))
+                }
+                outcome => outcome.map(Ok),
+            }
         };
         self.retry("publish", key, 0, complete).await
     }

@@ -10,22 +10,27 @@ use std::{fmt::Write, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::OptionFuture;
-use http::{Method, Response, Uri, header::AUTHORIZATION};
+use http::{Method, Response, Uri};
 use object_store::{
     Error, ObjectStore, PutMode, Result, UpdateVersion,
-    azure::{AzureAuthorizer, AzureCredential, MicrosoftAzure},
-    client::HttpRequest,
+    azure::{AzureCredential, MicrosoftAzure},
     path::Path,
-    signer::Signer,
+    signer::Signer as _,
 };
 use serde::Deserialize;
 
 use super::{
-    AccountKey, ConditionalWrites, Upload, UploadKind, UploadPart, condition_header, match_header,
+    ConditionalWrites, Upload, UploadKind, UploadPart, condition_header, match_header,
     request::{Request, failed, header, parse},
 };
-use crate::{commit::client::if_applied, remote::uploads::UploadWindow};
+use crate::{
+    commit::client::if_applied,
+    error::needs_new_upload,
+    remote::{
+        credentials::{Credentials, Signer},
+        uploads::UploadWindow,
+    },
+};
 
 /// How long the signature of a block's source holds. Azure lets a client's clock be 15 minutes slow.
 const SOURCE_SIGNATURE_LIFETIME: Duration = Duration::from_mins(30);
@@ -37,9 +42,7 @@ const AZURITE_REFUSAL: &str = "answers 500 Internal Server Error <Code></Code>";
 pub(crate) struct AzureWrites {
     pub store: Arc<MicrosoftAzure>,
     pub window: Arc<UploadWindow>,
-    /// Without signatures there may be no credentials to be had.
-    pub is_signed: bool,
-    pub account_key: Option<AccountKey>,
+    pub credentials: Arc<Credentials>,
 }
 
 #[derive(Deserialize)]
@@ -61,11 +64,6 @@ struct Block {
 }
 
 impl AzureWrites {
-    async fn credential(&self) -> Result<Option<Arc<AzureCredential>>> {
-        let credential = self.is_signed.then(|| self.store.credentials().get_credential());
-        OptionFuture::from(credential).await.transpose()
-    }
-
     /// The headers that name the present version of the blob `key` as a source, and let Azure read it.
     async fn source_headers(&self, key: &Path) -> Result<Vec<(&'static str, String)>> {
         let head = self.send(key, Request { method: Method::HEAD, ..Request::default() }).await?;
@@ -74,20 +72,22 @@ impl AzureWrites {
         // A SAS token is part of this URL already.
         let url = head.extensions().get::<Uri>();
         let mut url = url.ok_or_else(|| failed("the response has no URL"))?.to_string();
-        match self.credential().await?.as_deref() {
-            Some(AzureCredential::AccessKey(_)) => {
-                let signed = self.store.signed_url(Method::GET, key, SOURCE_SIGNATURE_LIFETIME);
-                let mut signed = signed.await?;
-                let account_key = self.account_key.as_ref();
-                account_key
-                    .ok_or_else(|| failed("the account's key is invalid"))?
-                    .sign_again(&mut signed, key);
-                url = signed.into();
+        if let Signer::Azure { provider, account_key, .. } = &self.credentials.current().signer {
+            match &*provider.get_credential().await? {
+                AzureCredential::AccessKey(_) => {
+                    let signed = self.store.signed_url(Method::GET, key, SOURCE_SIGNATURE_LIFETIME);
+                    let mut signed = signed.await?;
+                    let account_key = account_key.as_ref();
+                    account_key
+                        .ok_or_else(|| failed("the account's key is invalid"))?
+                        .sign_again(&mut signed, key);
+                    url = signed.into();
+                }
+                AzureCredential::BearerToken(token) => {
+                    headers.push(("x-ms-copy-source-authorization", format!("Bearer {token}")));
+                }
+                AzureCredential::SASToken(_) => {}
             }
-            Some(AzureCredential::BearerToken(token)) => {
-                headers.push(("x-ms-copy-source-authorization", format!("Bearer {token}")));
-            }
-            Some(AzureCredential::SASToken(_)) | None => {}
         }
         headers.push(("x-ms-copy-source", url));
         Ok(headers)
@@ -97,7 +97,9 @@ impl AzureWrites {
     /// and one may be in the way. It is removed, so that the next try succeeds.
     async fn write(&self, key: &Path, request: Request) -> Result<Response<Bytes>> {
         let response = self.send(key, request).await;
-        if let Err(Error::Precondition { .. }) = response {
+        let is_refused =
+            |error: &Error| matches!(error, Error::Precondition { .. }) || needs_new_upload(error);
+        if response.as_ref().is_err_and(is_refused) {
             if_applied(self.remove_empty_directory(key).await)?;
         }
         response
@@ -115,31 +117,8 @@ impl AzureWrites {
         self.delete(key, Some(&UpdateVersion { e_tag: header(&head, "etag"), version: None })).await
     }
 
-    async fn send(&self, key: &Path, request: Request) -> Result<Response<Bytes>> {
-        let credential = self.credential().await?;
-        // A token holds for any request, and only a shared key signs each.
-        let sign = move |request: &mut HttpRequest| {
-            let signature = request.headers().get(AUTHORIZATION);
-            let account = signature
-                .and_then(|value| value.to_str().ok()?.strip_prefix("SharedKey ")?.split_once(':'))
-                .map(|(account, _)| account.to_owned());
-            let Some((account, credential)) = account.zip(credential.as_ref()) else {
-                return Ok(());
-            };
-            request.headers_mut().remove(AUTHORIZATION);
-            AzureAuthorizer::new(credential, &account).try_authorize(request)
-        };
-        request.send(&*self.store, key, sign).await
-    }
-}
-
-#[async_trait]
-impl ConditionalWrites for AzureWrites {
-    fn kind(&self) -> UploadKind {
-        UploadKind::Blocks
-    }
-
-    async fn put_part(&self, upload: &Upload, _: usize, part: UploadPart) -> Result<String> {
+    /// Returns the id of the new block.
+    async fn put_block(&self, upload: &Upload, part: UploadPart) -> Result<String> {
         let (headers, body) = match part {
             UploadPart::Bytes(body) => (Vec::new(), body),
             UploadPart::Copy(from, range) => {
@@ -153,12 +132,34 @@ impl ConditionalWrites for AzureWrites {
         let (id, len) = (format!("{:032x}", rand::random::<u128>()), body.len());
         let query = vec![("comp", "block".into()), ("blockid", id.clone())];
         let is_copy = !headers.is_empty();
-        let request = Request { method: Method::PUT, query, headers, body };
+        let request = Request { method: Method::PUT, query, headers, body, adjust: None };
         match self.window.send(len, self.write(&upload.key, request)).await {
             Err(error) if is_copy && error.to_string().contains(AZURITE_REFUSAL) => {
                 Err(Error::NotSupported { source: error.into() })
             }
             outcome => outcome.map(|_| id),
+        }
+    }
+
+    async fn send(&self, key: &Path, request: Request) -> Result<Response<Bytes>> {
+        request.send(&*self.store, key).await
+    }
+}
+
+#[async_trait]
+impl ConditionalWrites for AzureWrites {
+    fn kind(&self) -> UploadKind {
+        UploadKind::Blocks
+    }
+
+    /// The source of a copy has credentials of its own, so the request is made anew after a renewal.
+    async fn put_part(&self, upload: &Upload, _: usize, part: UploadPart) -> Result<String> {
+        loop {
+            let renewals = self.credentials.current().number;
+            let outcome = self.put_block(upload, part.clone()).await;
+            if outcome.is_ok() || self.credentials.current().number == renewals {
+                return outcome;
+            }
         }
     }
 
@@ -170,8 +171,9 @@ impl ConditionalWrites for AzureWrites {
         let mut headers = vec![("x-ms-meta-gridshift", format!("{:016x}", upload.checksum))];
         headers.extend(condition_header(mode));
         let (query, body) = (vec![("comp", "blocklist".into())], (list + "</BlockList>").into());
-        let response =
-            self.write(&upload.key, Request { method: Method::PUT, query, headers, body }).await?;
+        let response = self
+            .write(&upload.key, Request { method: Method::PUT, query, headers, body, adjust: None })
+            .await?;
         Ok(UpdateVersion { e_tag: header(&response, "etag"), version: None })
     }
 

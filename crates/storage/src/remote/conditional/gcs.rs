@@ -60,7 +60,7 @@ impl GcsWrites {
         ];
         headers.extend(required_generation(mode)?.map(|required| (IF_GENERATION, required)));
         let request = Request { method: Method::PUT, headers, ..Request::default() };
-        let response = request.send(&*self.store, &upload.key, |_| Ok(())).await?;
+        let response = request.send(&*self.store, &upload.key).await?;
         let (e_tag, version) = (header(&response, "etag"), header(&response, "x-goog-generation"));
         Ok(UpdateVersion { e_tag, version })
     }
@@ -86,8 +86,13 @@ impl GcsWrites {
         };
         let mut query = vec![("ifSourceGenerationMatch", generation.to_owned())];
         query.extend(required_generation(mode)?.map(|required| ("ifGenerationMatch", required)));
-        let request = Request { method: Method::POST, query, ..Request::default() };
-        let response = request.send(&*self.store, key, to_json_api).await;
+        let request = Request {
+            method: Method::POST,
+            query,
+            adjust: Some(Box::new(to_json_api)),
+            ..Request::default()
+        };
+        let response = request.send(&*self.store, key).await;
         // An endpoint that lacks the request answers as if the source were gone.
         if matches!(response, Err(Error::NotFound { .. }))
             && *mode == PutMode::Create
@@ -126,6 +131,6 @@ impl ConditionalWrites for GcsWrites {
         let headers = generation.transpose()?.map(|generation| (IF_GENERATION, generation));
         let headers = headers.into_iter().collect();
         let request = Request { method: Method::DELETE, headers, ..Request::default() };
-        request.send(&*self.store, key, |_| Ok(())).await.map(drop)
+        request.send(&*self.store, key).await.map(drop)
     }
 }

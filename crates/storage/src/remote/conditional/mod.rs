@@ -11,7 +11,6 @@
 //! | GCS | the generation of a staged object, which is renamed | deleting that object | the generation |
 
 mod azure;
-mod azure_key;
 mod gcs;
 mod plain;
 mod request;
@@ -25,7 +24,9 @@ use object_store::{Attribute, Attributes, Error, PutMode, Result, UpdateVersion,
 
 pub(crate) use self::plain::PlainWrites;
 pub(super) use self::{
-    azure::AzureWrites, azure_key::AccountKey, gcs::GcsWrites, request::SubstitutingClient,
+    azure::AzureWrites,
+    gcs::GcsWrites,
+    request::{SubstitutingClient, failed},
     s3::S3Writes,
 };
 
@@ -93,6 +94,8 @@ pub enum UploadPart {
 /// - The caller retries. [`Self::delete`] in particular must send one request at most.
 /// - A condition that does not hold, or an upload that is no longer open, gives
 ///   [`Error::Precondition`], [`Error::AlreadyExists`] or [`Error::NotFound`].
+/// - A conflict with a concurrent request is none of those. In a completion, its source is an
+///   [`UploadConflict`](crate::UploadConflict).
 #[async_trait]
 pub trait ConditionalWrites: fmt::Debug + Send + Sync {
     /// How this store keeps an open upload.

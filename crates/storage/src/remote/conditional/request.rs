@@ -17,6 +17,11 @@ use parking_lot::Mutex;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::{Deserialize, de::DeserializeOwned};
 
+use crate::remote::{
+    UploadConflict,
+    credentials::{BODY_HASH, Credentials},
+};
+
 /// All but the unreserved characters of RFC 3986.
 pub(super) const RESERVED: &AsciiSet =
     &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
@@ -28,28 +33,23 @@ pub(super) struct Request {
     pub query: Vec<(&'static str, String)>,
     pub headers: Vec<(&'static str, String)>,
     pub body: Bytes,
+    pub adjust: Option<Adjust>,
 }
 
-type Sign = Box<dyn Fn(&mut HttpRequest) -> Result<()> + Send + Sync>;
+/// Changes a request before it is signed.
+pub(super) type Adjust = Box<dyn Fn(&mut HttpRequest) -> Result<()> + Send + Sync>;
 
 /// The extension of a HEAD request that is to be replaced.
 struct Substitute {
     request: Request,
-    sign: Sign,
     response: Mutex<Option<Result<Response<Bytes>>>>,
 }
 
 impl Request {
-    /// Sends this once, after `sign` has renewed its signature. Any status but success is an error.
+    /// Sends this so that it takes effect once at most. Any status but success is an error.
     /// The response has the request's [`http::Uri`] among its extensions.
-    pub async fn send(
-        self,
-        store: &dyn ObjectStore,
-        key: &Path,
-        sign: impl Fn(&mut HttpRequest) -> Result<()> + Send + Sync + 'static,
-    ) -> Result<Response<Bytes>> {
-        let substitute =
-            Arc::new(Substitute { request: self, sign: Box::new(sign), response: None.into() });
+    pub async fn send(self, store: &dyn ObjectStore, key: &Path) -> Result<Response<Bytes>> {
+        let substitute = Arc::new(Substitute { request: self, response: None.into() });
         let mut options = GetOptions::default().with_head(true);
         options.extensions.insert(Arc::clone(&substitute));
         let head = store.get_opts(key, options).await;
@@ -69,6 +69,7 @@ impl Request {
         }
         (parts.method, parts.uri) = (self.method.clone(), url.parse().map_err(failed)?);
         parts.extensions.remove::<Arc<Substitute>>();
+        parts.headers.remove(BODY_HASH);
         if [Method::PUT, Method::POST].contains(&self.method) {
             parts.headers.insert(CONTENT_LENGTH, self.body.len().into());
         } else {
@@ -81,25 +82,30 @@ impl Request {
         for (name, value) in &self.headers {
             parts.headers.insert(HeaderName::from_static(name), value.parse().map_err(failed)?);
         }
-        Ok(HttpRequest::from_parts(parts, self.body.clone().into()))
+        let mut request = HttpRequest::from_parts(parts, self.body.clone().into());
+        self.adjust.as_ref().map(|adjust| adjust(&mut request)).transpose()?;
+        Ok(request)
     }
 }
 
 /// Sends a [`Request`] in the place of the HEAD request that carries it. Others pass unchanged.
 #[derive(Debug)]
-pub(crate) struct SubstitutingClient(pub HttpClient);
+pub(crate) struct SubstitutingClient {
+    pub inner: HttpClient,
+    pub credentials: Arc<Credentials>,
+}
 
 #[async_trait]
 impl HttpService for SubstitutingClient {
     async fn call(&self, head: HttpRequest) -> Result<HttpResponse, HttpError> {
         let Some(substitute) = head.extensions().get::<Arc<Substitute>>().cloned() else {
-            return self.0.execute(head).await;
+            return self.inner.execute(head).await;
         };
         let send = async {
             let mut request = substitute.request.in_place_of(head)?;
-            (substitute.sign)(&mut request)?;
+            self.credentials.current().signer.sign(&mut request).await?;
             let url = request.uri().clone();
-            let (mut parts, body) = self.0.execute(request).await.map_err(failed)?.into_parts();
+            let (mut parts, body) = self.inner.execute(request).await.map_err(failed)?.into_parts();
             parts.extensions.insert(url);
             Ok(Response::from_parts(parts, body.bytes().await.map_err(failed)?))
         };
@@ -131,6 +137,7 @@ fn check_status(key: &Path, response: Response<Bytes>) -> Result<Response<Bytes>
     Err(match (status.as_u16(), code.as_str()) {
         (401 | 403, _) => Error::PermissionDenied { path, source },
         (404, _) | (_, "NoSuchUpload" | "NoSuchKey") => Error::NotFound { path, source },
+        (_, "ConditionalRequestConflict" | "OperationAborted") => failed(UploadConflict),
         (409 | 412, _)
         | (_, "PreconditionFailed" | "InvalidPart" | "InvalidBlockList" | "InvalidBlobOrBlock") => {
             Error::Precondition { path, source }
@@ -151,6 +158,6 @@ pub(super) fn header(response: &Response<Bytes>, name: &str) -> Option<String> {
     Some(response.headers().get(name)?.to_str().ok()?.to_owned())
 }
 
-pub(super) fn failed(source: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> Error {
+pub(crate) fn failed(source: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> Error {
     Error::Generic { store: "store", source: source.into() }
 }

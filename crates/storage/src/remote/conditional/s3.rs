@@ -7,14 +7,10 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::OptionFuture;
-use http::{HeaderName, Method, Response, header::AUTHORIZATION};
+use http::{HeaderName, Method, Response};
 use object_store::{
-    Attribute, Error, ObjectStoreExt, PutMode, Result, UpdateVersion,
-    aws::{AmazonS3, AwsAuthorizer, AwsCredential},
-    client::HttpRequest,
-    multipart::MultipartStore,
-    path::Path,
+    Attribute, Error, ObjectStoreExt, PutMode, Result, UpdateVersion, aws::AmazonS3,
+    client::HttpRequest, multipart::MultipartStore, path::Path,
 };
 use percent_encoding::{AsciiSet, utf8_percent_encode};
 use serde::{Deserialize, Serialize};
@@ -32,8 +28,6 @@ const ESCAPED_IN_KEYS: &AsciiSet = &RESERVED.remove(b'/');
 pub(crate) struct S3Writes {
     pub store: Arc<AmazonS3>,
     pub bucket: String,
-    /// Without signatures there may be no credentials to be had.
-    pub is_signed: bool,
 }
 
 /// What S3 answers to a part and to a completion, and wants to know of each part.
@@ -70,27 +64,9 @@ struct PartWithChecksums {
     checksum_crc64nvme: Option<String>,
 }
 
-/// Replaces the signature of `request`, if it has one, by one with this `credential`.
-fn sign_again(request: &mut HttpRequest, credential: Option<&AwsCredential>) -> Result<()> {
-    add_source_key(request);
-    let signature = request.headers_mut().remove(AUTHORIZATION);
-    let Some((signature, credential)) = signature.zip(credential) else { return Ok(()) };
-    // The token of a session of S3 Express belongs to that session's key.
-    request.headers_mut().remove("x-amz-s3session-token");
-    // The signature's scope ends in `/REGION/SERVICE/aws4_request`.
-    let signature = signature.to_str().map_err(failed)?;
-    let scope = signature.split_once("/aws4_request").unwrap_or_default().0;
-    let [service, region] = [0, 1].map(|n| scope.rsplit('/').nth(n).unwrap_or_default());
-    AwsAuthorizer::new(credential, service, region).try_authorize(request, None)
-}
-
 impl S3Writes {
     async fn send(&self, key: &Path, request: Request) -> Result<Response<Bytes>> {
-        let credentials = self.is_signed.then(|| self.store.credentials().get_credential());
-        let credential = OptionFuture::from(credentials).await.transpose()?;
-        request
-            .send(&*self.store, key, move |request| sign_again(request, credential.as_deref()))
-            .await
+        request.send(&*self.store, key).await
     }
 
     async fn complete_if(&self, upload: &Upload, mode: &PutMode) -> Result<UpdateVersion> {
@@ -100,6 +76,7 @@ impl S3Writes {
             query: vec![("uploadId", upload.id.clone())],
             headers: condition_header(mode).into_iter().collect(),
             body: format!("<CompleteMultipartUpload>{parts}</CompleteMultipartUpload>").into(),
+            adjust: None,
         };
         let response = self.send(&upload.key, request).await?;
         let e_tag = Some(parse::<Receipt>(&response)?.e_tag);
@@ -108,17 +85,18 @@ impl S3Writes {
 }
 
 /// A copy's source is encrypted with the same customer's key as its target, if there is one.
-fn add_source_key(request: &mut HttpRequest) {
+#[expect(clippy::unnecessary_wraps, reason = "it is a request's `adjust`")]
+fn add_source_key(request: &mut HttpRequest) -> Result<()> {
     let headers = request.headers_mut();
     for field in ["algorithm", "key", "key-md5"] {
         let name = format!("server-side-encryption-customer-{field}");
-        if headers.contains_key("x-amz-copy-source")
-            && let Some(value) = headers.get(format!("x-amz-{name}")).cloned()
+        if let Some(value) = headers.get(format!("x-amz-{name}")).cloned()
             && let Ok(name) = HeaderName::try_from(format!("x-amz-copy-source-{name}"))
         {
             headers.insert(name, value);
         }
     }
+    Ok(())
 }
 
 #[async_trait]
@@ -157,7 +135,14 @@ impl ConditionalWrites for S3Writes {
                 headers.extend(range.map(|range| ("x-amz-copy-source-range", range)));
                 let query =
                     vec![("partNumber", part_number.to_string()), ("uploadId", upload.id.clone())];
-                let request = Request { method: Method::PUT, query, headers, body: Bytes::new() };
+                let (method, body) = (Method::PUT, Bytes::new());
+                let request = Request {
+                    method,
+                    query,
+                    headers,
+                    body,
+                    adjust: Some(Box::new(add_source_key)),
+                };
                 parse(&self.send(&upload.key, request).await?)?
             }
         };
@@ -207,22 +192,5 @@ impl ConditionalWrites for S3Writes {
         let headers = version.map(match_header).into_iter().collect();
         self.send(key, Request { method: Method::DELETE, headers, ..Request::default() }).await?;
         Ok(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_new_signature_drops_the_token_of_another_key() {
-        let request = http::Request::put("http://127.0.0.1/claim")
-            .header(AUTHORIZATION, "Credential=session/20270101/eu-north-1/s3express/aws4_request")
-            .header("x-amz-s3session-token", "token");
-        let mut request = request.body(Vec::new().into()).unwrap();
-        let own = AwsCredential { key_id: "own".into(), secret_key: "secret".into(), token: None };
-        sign_again(&mut request, Some(&own)).unwrap();
-        let signature = request.headers()[AUTHORIZATION].to_str().unwrap();
-        assert!(signature.contains("/eu-north-1/s3express/") && !signature.contains("session"));
     }
 }

@@ -4,7 +4,10 @@
 
 use std::{io::ErrorKind, path::PathBuf};
 
-use super::options::Options;
+use super::{
+    Options,
+    files::{self, Syntax},
+};
 
 /// The settings of a profile that say where a bucket is, each with the name of its option.
 const PLACE: [(&str, &str); 2] = [("region", "aws_region"), ("endpoint_url", "aws_endpoint_url")];
@@ -22,12 +25,10 @@ pub(super) fn of_environment() -> Option<String> {
 }
 
 /// Adds to `options` what they lack and the profile `name` has. If they have credentials, it gives
-/// only the region and the endpoint.
-pub(super) fn add(options: &mut Options, name: Option<&str>) -> Result<(), String> {
+/// only the region and the endpoint. Returns whether it has given keys.
+pub(super) fn add(options: &mut Options, name: Option<&str>) -> Result<bool, String> {
     let has = |options: &Options, part: &str| {
-        options.iter().any(|(name, value)| {
-            name.contains(part) && !name.contains("metadata") && value != "false"
-        })
+        options.keys().any(|name| name.contains(part) && !name.contains("metadata"))
     };
     let needs_keys = !CREDENTIALS.iter().any(|part| has(options, part));
     let own = name.unwrap_or("default");
@@ -64,7 +65,7 @@ pub(super) fn add(options: &mut Options, name: Option<&str>) -> Result<(), Strin
             options.extend(profile.remove(setting).map(|value| (option.into(), value)));
         }
     }
-    Ok(())
+    Ok(needs_keys && has(options, "access_key_id"))
 }
 
 /// The file that `variable` names, or else the one with this `name` in `~/.aws`. It may be absent.
@@ -73,8 +74,7 @@ fn read(variable: &str, name: &str) -> Result<String, String> {
     let Some(path) = std::env::var_os(variable).map(PathBuf::from).or_else(usual) else {
         return Ok(String::new());
     };
-    // A comment may be in any encoding.
-    match std::fs::read(&path).map(|bytes| String::from_utf8_lossy(&bytes).into_owned()) {
+    match files::read(&path, Syntax::Ini) {
         // A service's home may be closed to it.
         Err(error) if error.kind() == ErrorKind::NotFound || !path.exists() => Ok(String::new()),
         text => text.map_err(|error| format!("cannot read {}: {error}", path.display())),
@@ -84,11 +84,7 @@ fn read(variable: &str, name: &str) -> Result<String, String> {
 /// The settings of the section of `text` whose title has these `words`, if there is one.
 fn section(text: &str, words: &[&str]) -> Option<Options> {
     let (mut found, mut is_inside, mut is_nested) = (None, false, false);
-    for line in text
-        .trim_start_matches('\u{feff}')
-        .lines()
-        .filter(|line| !line.trim_start().starts_with(['#', ';']))
-    {
+    for line in text.lines().filter(|line| !line.trim_start().starts_with(['#', ';'])) {
         if let Some((title, _)) =
             line.trim().strip_prefix('[').and_then(|rest| rest.split_once(']'))
         {

@@ -26,10 +26,15 @@ pub(crate) struct AccountKey {
 }
 
 impl AccountKey {
+    /// The name of the account that the store of `builder` lies in.
+    pub fn account_of(builder: &MicrosoftAzureBuilder) -> String {
+        builder.get_config_value(&AzureConfigKey::AccountName).unwrap_or(EMULATOR_ACCOUNT.into())
+    }
+
     /// The key that the store of `builder` signs with, if its credential is a shared key.
     pub fn of(builder: &MicrosoftAzureBuilder) -> Option<Self> {
         let option = |name| builder.get_config_value(&name);
-        let account = option(AzureConfigKey::AccountName).unwrap_or(EMULATOR_ACCOUNT.into());
+        let account = Self::account_of(builder);
         let key = option(AzureConfigKey::AccessKey).unwrap_or(EMULATOR_KEY.into());
         Some(Self {
             key: hmac::Key::new(hmac::HMAC_SHA256, &BASE64_STANDARD.decode(key).ok()?),
