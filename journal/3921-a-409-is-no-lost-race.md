@@ -21,7 +21,8 @@ The first version resent Azure's blocks too. But a directory in the way of a blo
 
 The claim keeps its id for the new upload. [1003](1003-a-claim-is-written-only-once.md) forbids a second try when no claim stands, because the first may have lived and been deleted. Here the store has said that it was not written.
 
-**Afterwards** none of the 25 jobs failed. Both simulated buckets have the fault. In `dest_reuse` an upload that has met a conflict can never be completed, so repeating the completion would not pass.
+**Afterwards** none of the 25 jobs failed. The cluster simulation's bucket has the fault.
+A trial in `dest_reuse` refused a quarter of the completions, beside its other faults. At least 6 of 300 seeds then ended with a guarded key, which refuses a later result with the same bytes. Probably a marker that was aborted after its conflict looked stalled to another deleter. That is not traced, and the trial is not in the suite.
 
 ## Advice that removed sound stores
 

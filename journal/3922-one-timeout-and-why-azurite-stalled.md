@@ -31,5 +31,11 @@ A request times out after 30 s, and is retried only while it has waited less tha
 | **After a timeout, ask for the key's metadata. If that is answered in 5 s, begin the retries once more** | Chosen. A silent store costs 35 s in place of 30, and a lost request one timeout. |
 
 This holds for every request of the commit protocol in a bucket, and retires the rule that did the same for a stalled body only.
-One request is exempt: the completion of a delete marker. With its repeat, seed 4728 of `dest_reuse` ended with a key guarded for 15 minutes, probably because a refused repeat leaves a marker in doubt. That timeout still ends a deletion, which can be run again.
+One request is exempt: the completion of a delete marker, whose refused repeat would leave it in doubt. That timeout still ends a deletion, which can be run again.
 The other single writes were those to CLUSTER: the records of jobs, the identity, the policy and the record of a launch. They share `put_record`. A streamed upload and the lease had retries of their own.
+
+## What remains
+
+The new requests shift the random draws of `dest_reuse`, and seed 4728 of its 8,000 now fails its final check of liveness. The exemption above was a wrong guess at the cause, and did not change that seed.
+Its log shows a record of markers that is written, removed, and brought back by a late copy of its PUT. The next deleter takes its ended uploads for stalled ones, and guards the key. A later result with the same bytes is then refused. No data is harmed.
+A reset or a gateway's repeat could do that before too. A retry after a timeout is one more way, and the log does not show which of the three it was.
