@@ -13,7 +13,7 @@ from support.watch import children
 # Written by `make slow-tests`. A test that is not listed only starts later.
 SLOW_TESTS = Path(__file__).parents[1] / "slow.tsv"
 # Shorter tests stay beside the others of their file, whose fixtures they share.
-MIN_STARTED_FIRST_S = 20
+MIN_STARTED_FIRST_S = 60
 # What the mark `long` stands for, until the test has been recorded.
 LONG_S = 60
 

@@ -15,14 +15,14 @@ def a_test_is_its_seconds(monkeypatch):
 
 
 @pytest.mark.parametrize("workers", [1, 3, 50])
-@pytest.mark.parametrize("seconds", [[], [1] * 40, [99] * 40, [*range(40)], [900, *[20] * 9, 0]])
+@pytest.mark.parametrize("seconds", [[], [1] * 40, [99] * 40, [*range(99)], [900, *[60] * 9, 0]])
 def test_no_order_loses_or_repeats_a_test(seconds, workers):
     assert sorted(durations.longest_first(seconds, workers)) == sorted(seconds)
 
 
 def test_each_workers_share_begins_with_long_tests():
-    ordered = durations.longest_first([1, 2, 3, 4, 5, 6, 30, 40, 50, 90], workers=2)
-    assert ordered == [90, 30, 1, 2, 3, 50, 40, 4, 5, 6]
+    ordered = durations.longest_first([1, 2, 3, 4, 5, 6, 60, 70, 80, 200], workers=2)
+    assert ordered == [200, 1, 2, 3, 4, 80, 70, 60, 5, 6]
 
 
 def test_a_change_to_a_crate_checks_its_dependents_and_its_commands():
