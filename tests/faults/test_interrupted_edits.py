@@ -17,6 +17,7 @@ import gridshift as gs
 from support import files, gridshift, start, wait_until
 from support.data.archives import weather, write
 from support.faults import STORES_ERROR, Gate, Proxy, Recorder, completion_of, last_reply
+from support.hosted import gone
 
 DATA = weather(12, (3, 4))
 CHUNKS = {"t2m": {"chunks": (2, 3, 4)}}
@@ -71,7 +72,7 @@ class Bucket:
                 for process in family:
                     with contextlib.suppress(psutil.NoSuchProcess):
                         process.kill()
-                psutil.wait_procs(family, 5)
+                wait_until(lambda: gone(family), "the killed processes to end")
 
     def kill_among_markers(self, data):
         """Kills a region write that has masked its first chunk, and not its fourth."""

@@ -30,6 +30,8 @@ from promises.revisions.requests import (
     spilling_median,
 )
 from promises.users.command import DEADLINE_S, command
+from support import wait_until
+from support.hosted import gone
 
 PROCESSES = multiprocessing.get_context("forkserver")
 POLL_S = 0.01
@@ -81,7 +83,7 @@ def kill(process):
             child.kill()
     process.kill()
     process.join()
-    psutil.wait_procs(commands, timeout=10)
+    wait_until(lambda: gone(commands), "the killed commands to end")
 
 
 def reference(request: Request) -> dict:
