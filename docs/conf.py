@@ -19,7 +19,7 @@ CONTENTS = {
     ],
     "Reference": [
         *("docs/api", "docs/reference", "docs/sources", "docs/results", "docs/guarantees"),
-        "docs/wrong-answers",
+        *("docs/known-issues", "docs/wrong-answers"),
     ],
     "Running a cluster": ["docs/deployment", "docs/operating", "docs/finding-the-limit"],
     "Measurements": ["docs/speed", "docs/scale"],

@@ -2,7 +2,7 @@
 
 Subsystem: Updates and edits
 
-**Problem.** A notebook opened a result with xarray, and read it only after an update. With a start one year earlier it got the percentiles of 2001 under the label 2002. After repacking, values were 160 K off. Nothing ran at the same time. 0.8.0 took the documents away during the last step ([2602](2602-old-and-new-chunks-side-by-side.md)), which protects only readers that open then.
+**Problem.** A notebook opened a result with xarray, and read it only after an update. With a start one year earlier it got the percentiles of 2001 under the label 2002. After repacking, values were 160 K off. Nothing ran at the same time. 0.8.0 took the documents away during the last step ([2602](bugs/2602-old-and-new-chunks-side-by-side.md)), which protects only readers that open then.
 
 | Option | |
 |---|---|

@@ -2,7 +2,7 @@
 
 Subsystem: Updates and edits
 
-**Problem.** [3401](3401-a-consolidated-root-kept-old-metadata.md) had the client renew the root's copies after a job. So they were wrong whenever no client got there: after a detached update values were 160 K off, and a deleted mask opened through the root as true in every cell.
+**Problem.** [3401](bugs/3401-a-consolidated-root-kept-old-metadata.md) had the client renew the root's copies after a job. So they were wrong whenever no client got there: after a detached update values were 160 K off, and a deleted mask opened through the root as true in every cell.
 
 | Option | |
 |---|---|

@@ -2,7 +2,7 @@
 
 Subsystem: Deleting and overwriting
 
-**Problem.** [3005](3005-markers-of-two-deleters.md) left two ways to lose a chunk on S3: a marker that stalls for over 15 minutes, and one that begins to stall after a second deleter has removed its record and was killed before the abort. Both came from one choice. No request tells a stalled marker from an aborted one, and in doubt it counted as aborted.
+**Problem.** [3005](bugs/3005-markers-of-two-deleters.md) left two ways to lose a chunk on S3: a marker that stalls for over 15 minutes, and one that begins to stall after a second deleter has removed its record and was killed before the abort. Both came from one choice. No request tells a stalled marker from an aborted one, and in doubt it counted as aborted.
 
 | Option | |
 |---|---|

@@ -2,7 +2,7 @@
 
 Subsystem: Updates and edits
 
-**Problem.** A backup gives generation numbers out again. [3604](3604-an-open-job-wrote-into-a-restored-result.md) has a job check whose generation it has before each sub-shuffle. A restore and a second update within one sub-shuffle still let the first job's manifest into the second's slot.
+**Problem.** A backup gives generation numbers out again. [3604](bugs/3604-an-open-job-wrote-into-a-restored-result.md) has a job check whose generation it has before each sub-shuffle. A restore and a second update within one sub-shuffle still let the first job's manifest into the second's slot.
 
 | Option | |
 |---|---|

@@ -1,10 +1,10 @@
 # 3840: Every seam between files is checked
 
-Subsystem: Bugs of sources
+Subsystem: NetCDF, GRIB, Kerchunk and Icechunk sources
 
 **How it showed.** Two years of monthly files that both lacked July gave yearly percentiles 1.6 K too low, without a warning. Twelve daily files without the seventh summed to 11 if each had a scalar date, or if a `preprocess` renamed or summed their time. `concat` and `combine_by_coords` of single files checked nothing.
 
-**Cause.** Two guesses. [2407](2407-missing-files-lowered-a-sum.md) took any gap that recurs for a seasonal archive. [3525](3525-nested-files-hid-a-missing-one.md) marked only the sets of files whose dates the planner reads, and only in `open_mfdataset`.
+**Cause.** Two guesses. [2407](bugs/2407-missing-files-lowered-a-sum.md) took any gap that recurs for a seasonal archive. [3525](bugs/3525-nested-files-hid-a-missing-one.md) marked only the sets of files whose dates the planner reads, and only in `open_mfdataset`.
 
 ## One source
 

@@ -4,7 +4,7 @@ Subsystem: NetCDF results
 
 **How it showed.** `NAME_{year}.nc` took a further year after a correction in four ways: a cluster had recorded only a sample; a copy was compared only in part; a repacked file was compared within a tolerance of 11 K; and the days before the first file of a running sum were dropped as a base period. Files of 0.7.0, and a source without the earlier dates, passed because nothing could be compared.
 
-**Cause.** [3100](3100-a-series-knows-its-values.md) and [3521](3521-a-large-series-missed-a-correction.md) accepted a source unless they found a difference, and guessed from dates which file a day belongs to.
+**Cause.** [3100](bugs/3100-a-series-knows-its-values.md) and [3521](bugs/3521-a-large-series-missed-a-correction.md) accepted a source unless they found a difference, and guessed from dates which file a day belongs to.
 
 **Fix.** A source is refused unless it is shown to be the same. Each file records, for each stage and variable, the steps and cells that it depends on, and a sum of hashes of their chunks' versions. Where those differ later, the values are read, and must have the recorded exact hash, if there is one.
 
@@ -26,6 +26,6 @@ The old digests were taken after the job, so a correction in between was recorde
 
 **Cost.** A source that was packed anew, that has lost earlier steps, or that holds each year in turn under one name now needs `series=`. So does a copy of a large input that a cluster read. A single growing file is read whole by each request, since all its versions change. The cost of planning each of many thousand daily files was not measured.
 
-**Also.** `max - min` of unsigned integers refused a year that lacks a day. Python promotes the type only where a period is empty ([3481](3481-integers-with-an-empty-period.md)), and that step was part of the recipe. It no longer is.
+**Also.** `max - min` of unsigned integers refused a year that lacks a day. Python promotes the type only where a period is empty ([3481](bugs/3481-integers-with-an-empty-period.md)), and that step was part of the recipe. It no longer is.
 
 **Test.** `tests/formats/test_netcdf_series_sources.py`.

@@ -2,7 +2,7 @@
 
 Subsystem: Sources that change, resuming and upgrades
 
-**Problem.** A server gives two writes within one tick the same timestamp. If its clock is over a minute late, the file looks at rest, and a cache keeps what was read between the two. [3520](3520-the-clock-of-a-sources-server.md) left that open. It is known from reading, and from a web server that stands in for a file server.
+**Problem.** A server gives two writes within one tick the same timestamp. If its clock is over a minute late, the file looks at rest, and a cache keeps what was read between the two. [3520](bugs/3520-the-clock-of-a-sources-server.md) left that open. It is known from reading, and from a web server that stands in for a file server.
 
 **Fix.** If a source is on a network file system, the leader lists the versions first, waits a tick, and only then hands out work. The listed timestamp's tick is then over, so any write after a read has a later one. The index of NetCDF and GRIB files waits likewise before it reads a file that it has not cached.
 

@@ -2,7 +2,7 @@
 
 Subsystem: Slow, silent and unreachable stores
 
-**The problem.** In a full test run, Azurite left the PUT of a probe unanswered for 30 s, and the command failed. [1720](1720-reused-pids.md) and [1903](1903-three-failures-on-an-overloaded-machine.md) had seen the same, and found no cause.
+**The problem.** In a full test run, Azurite left the PUT of a probe unanswered for 30 s, and the command failed. [1720](bugs/1720-reused-pids.md) and [1903](bugs/1903-three-failures-on-an-overloaded-machine.md) had seen the same, and found no cause.
 
 ## Why Azurite stalled
 
@@ -26,7 +26,7 @@ A request times out after 30 s, and is retried only while it has waited less tha
 
 | Option | |
 |---|---|
-| Always try twice | Not built. It doubles the time until a silent store is noticed, which [835](835-a-stalled-answer-from-dest.md) could not afford. |
+| Always try twice | Not built. It doubles the time until a silent store is noticed, which [835](bugs/835-a-stalled-answer-from-dest.md) could not afford. |
 | Hedge writes | Not built. A late copy of a write can undo a later one. |
 | **After a timeout, ask for the key's metadata. If that is answered in 5 s, begin the retries once more** | Chosen. A silent store costs 35 s in place of 30, and a lost request one timeout. |
 

@@ -189,6 +189,7 @@ Then run `python journal/index.py`.
 - [1643](1643-groups-and-zip-files.md) Groups and zip files
 - [1644](1644-grib-names-grids-and-valid-times.md) GRIB names, grids and valid times
 - [1741](1741-files-alternate-only-if-they-hold-instants.md) Files alternate only if they say that they hold instants
+- [3840](3840-every-seam-between-files-is-checked.md) Every seam between files is checked
 
 **Measurements and checks**
 
@@ -330,6 +331,7 @@ Then run `python journal/index.py`.
 - [1162](1162-nfs-caches-attributes.md) NFS caches `stat`, so a corrected source could look unchanged
 - [1190](1190-results-of-old-releases-as-sources-and-reruns.md) Results and saved plans of releases with known wrong answers are refused as sources, reruns and requests
 - [1191](1191-what-an-upgrade-keeps.md) An upgrade keeps finished results, tokens, grants and declarations, and fails open jobs
+- [3842](3842-files-on-a-file-server-are-read-a-tick-after-their-listing.md) Files on a file server are read a tick after their listing
 - [3863](3863-a-plain-run-never-replaces-an-earlier-result.md) A plain run never replaces the result of an earlier release
 
 **Measurements and checks**
@@ -350,6 +352,7 @@ Then run `python journal/index.py`.
 - [3880](3880-units-are-stated.md) An edit needs stated units on both sides
 - [3900](3900-verify-compares-values-in-a-repository.md) `verify` compares the values of a repository, and an edit records what it builds on
 - [3901](3901-no-head-is-removed-unseen.md) No head of a repository is removed unseen
+- [3921](3921-a-409-is-no-lost-race.md) A 409 is no lost race
 
 **Measurements and checks**
 
@@ -363,6 +366,9 @@ Then run `python journal/index.py`.
 - [1740](1740-an-update-drops-only-what-can-be-computed-again.md) An update drops only what its source could give again
 - [3800](3800-an-update-compares-what-it-replaces.md) An update compares what it replaces
 - [3801](3801-a-growing-period-hides-no-loss.md) A growing period hides no loss
+- [3820](3820-an-update-gives-no-key-another-meaning.md) An update of plain Zarr gives no key another meaning
+- [3821](3821-a-root-lists-a-group-truly-or-not-at-all.md) A consolidated root lists a group truly, or not at all
+- [3823](3823-an-update-takes-only-its-own-manifests.md) An update takes only the manifests that its own job has written
 
 ## Deleting and overwriting
 
@@ -383,6 +389,8 @@ Then run `python journal/index.py`.
 - [1925](1925-doubled-completions-and-bytes-that-come-back.md) A doubled completion is in doubt, and a key does not get back what a stalled write replaces (**partly superseded by [1926](1926-a-completion-counts-once-its-key-shows-it.md), [1927](1927-gcs-publishes-by-renaming.md)**)
 - [1926](1926-a-completion-counts-once-its-key-shows-it.md) A completion on S3 counts only once its key shows it
 - [1927](1927-gcs-publishes-by-renaming.md) GCS publishes by renaming
+- [3822](3822-a-guard-does-not-expire.md) The guard of a stalled deletion does not expire
+- [3923](3923-an-overwrite-repeated-after-sigterm.md) An overwrite that is repeated just after SIGTERM
 
 **Measurements and checks**
 
@@ -398,6 +406,7 @@ Then run `python journal/index.py`.
 - [1200](1200-baseline-values-in-a-netcdf-series.md) A corrected baseline or threshold no longer joins a series of NetCDF files
 - [1540](1540-netcdf-chunks-from-the-nodes.md) The nodes compress a NetCDF file's chunks, and HDF5 only places them
 - [2132](2132-what-uncompressed-netcdf-costs.md) What an uncompressed NetCDF result still costs
+- [3841](3841-a-series-records-the-versions-of-its-inputs.md) A NetCDF series records the versions of all its inputs
 
 ## Lost nodes, stragglers and coordinators
 
@@ -432,6 +441,7 @@ Then run `python journal/index.py`.
 - [411](411-handing-over.md) A coordinator that cannot use a store hands over to another node (**partly superseded by [542](bugs/542-more-handovers.md)**)
 - [741](741-which-nodes-a-store-answers.md) Probing which nodes can reach a store (**partly superseded by [952](bugs/952-time-lost-on-sick-nodes.md)**)
 - [1362](1362-nodes-do-not-yet-report-their-stores.md) Nodes do not yet report which stores they can reach (**superseded by [1800](1800-nodes-report-silent-stores.md)**)
+- [3922](3922-one-timeout-and-why-azurite-stalled.md) One timeout no longer ends a job, and why Azurite stalled
 
 ## Security, permissions and credentials
 
@@ -443,6 +453,7 @@ Then run `python journal/index.py`.
 - [786](786-a-crash-in-a-c-decoder.md) Why a crash in a C decoder still ends a node
 - [1646](1646-aws-profiles-locks-and-stat.md) AWS profiles, locks and `stat`
 - [3902](3902-three-refusals-for-privacy.md) Three leaks became refusals
+- [3920](3920-credentials-are-renewed-under-open-clients.md) Credentials are renewed under open clients
 
 ## Running and watching a cluster
 
@@ -480,6 +491,9 @@ Then run `python journal/index.py`.
 - [800](800-narrower-excuses.md) The checkers excuse a failure only by a fault that struck that job
 - [801](801-a-limit-on-time-without-progress.md) The simulation limits the time without progress
 - [1160](1160-a-faster-loop-of-build-and-test.md) A faster loop of building and testing
+- [3940](3940-where-the-time-of-make-test-goes.md) Where the time of `make test` goes
+- [3941](3941-make-check-follows-the-change.md) `make check` follows the change
+- [3942](3942-a-check-that-had-a-case-by-luck.md) A check that had a case only by luck
 
 **Measurements and checks**
 
