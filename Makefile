@@ -57,7 +57,7 @@ PYENV_PATH = $(shell printf ':%s' "$$(pyenv root 2>/dev/null)"/versions/3.*/bin)
 .PHONY: build dev check check-rust check-recent check-oldest search build-both demo docs wheel test-wheel test-aarch64
 .PHONY: test test-shared lint lint-rust lint-python build-rust-tests list-rust-tests test-rust test-crates test-simulation test-doc-comments
 .PHONY: test-python python-needs python-tools pytest-oldest pytest-recent pytest-alone slow-tests simulate mutants fuzz fuzz-xarray
-.PHONY: bench bench-stores bench-scenarios bench-shapes bench-sweep probes tools system-packages slurm chromium cdo strace clang clean
+.PHONY: bench bench-day bench-stores bench-scenarios bench-shapes bench-sweep probes tools system-packages slurm chromium cdo strace clang clean
 
 build: .venv/.synced
 	$(call install-gridshift,.venv)
@@ -251,6 +251,9 @@ fuzz: .tools/bin/cargo-bolero clang
 # Options go in BENCH: make bench BENCH='--jobs p90 --no-dask'
 bench: build probes .venv/.tested
 	.venv/bin/python -m bench.speed.one_machine $(BENCH)
+
+bench-day: build probes
+	.venv/bin/python -m bench.sharing.day $(BENCH)
 
 bench-stores: build probes .venv/.tested .tools/bin/versitygw
 	.venv/bin/python -m bench.stores.distant_store $(BENCH)

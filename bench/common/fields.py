@@ -33,8 +33,8 @@ class Format:
     codecs: tuple = ()
     zarr_format: int = 3
 
-    def key(self, hour: int) -> str:
-        return f"t2m/c/{hour}/0/0" if self.zarr_format == 3 else f"t2m/{hour}.0.0"
+    def key(self, hour: int, variable: str = "t2m") -> str:
+        return f"{variable}/c/{hour}/0/0" if self.zarr_format == 3 else f"{variable}/{hour}.0.0"
 
 
 FORMATS = {
@@ -74,9 +74,9 @@ def levels(seed: int, grid: tuple[int, int], hour: int) -> np.ndarray:
     return np.clip(np.rint(kelvin / STEP_K), -32767, 32767).astype("i2")
 
 
-def write_metadata(store: Path, form: Format, grid: tuple[int, int]):
+def write_metadata(store: Path, form: Format, grid: tuple[int, int], times, variables):
     coordinates = {
-        "time": xr.date_range(FIRST_HOUR, periods=HOURS, freq="h"),
+        "time": times,
         "lat": np.linspace(90, -90, grid[0]),
         "lon": np.linspace(0, 360, grid[1], endpoint=False),
     }
@@ -90,15 +90,16 @@ def write_metadata(store: Path, form: Format, grid: tuple[int, int]):
     else:
         attributes["_ARRAY_DIMENSIONS"] = list(coordinates)
         layout = {"filters": form.codecs[:-1], "compressors": form.codecs[-1]}
-    zarr.open_group(store).create_array(
-        "t2m",
-        shape=(HOURS, *grid),
-        chunks=(1, *grid),
-        dtype=form.dtype,
-        fill_value=np.nan if form.dtype == "f4" else -32768,
-        attributes=attributes,
-        **layout,
-    )
+    for variable in variables:
+        zarr.open_group(store).create_array(
+            variable,
+            shape=(len(times), *grid),
+            chunks=(1, *grid),
+            dtype=form.dtype,
+            fill_value=np.nan if form.dtype == "f4" else -32768,
+            attributes=attributes,
+            **layout,
+        )
 
 
 def write_hours(folder: Path, names: list[str], seed: int, grid: tuple[int, int], hours: range):
@@ -117,8 +118,9 @@ def write_hours(folder: Path, names: list[str], seed: int, grid: tuple[int, int]
 def write(folder: Path, names, seed: int, grid: tuple[int, int]):
     """Makes `folder / name` for each of the `names` of formats that is not there yet."""
     names = [name for name in dict.fromkeys(names) if not (folder / name).exists()]
+    times = xr.date_range(FIRST_HOUR, periods=HOURS, freq="h")
     for name in names:
-        write_metadata(folder / name, FORMATS[name], grid)
+        write_metadata(folder / name, FORMATS[name], grid, times, ["t2m"])
     with ProcessPoolExecutor(mp_context=multiprocessing.get_context("forkserver")) as workers:
         tasks = [
             workers.submit(

@@ -1,6 +1,9 @@
-"""The parts of the benchmarks in which many users read one archive (journal 070).
+"""The parts of the benchmarks in which many users read one archive (journal 3990).
 
-traffic.py ─► session.py ─► nodes ─► store.py ─► archive.py
-who asks what  submits and            S3 with a   the chunks, and
-               checks                 total cap   NumPy's answers
+traffic.py ─► session.py ─► nodes ─► distant-store ─► archive.py
+who asks what  submits it            S3 with delays    45 years from a
+                                     and limits        pool of chunks
+
+answers.py checks each result, ideal.py and queue_model.py say how long it should have taken, and
+report.py compares.
 """

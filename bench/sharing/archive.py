@@ -1,149 +1,153 @@
-"""Forty-five years of three hourly variables in Zarr with zstd, and NumPy's answers for each year.
+"""Forty-five years of three variables in ERA5's chunks: one time step of 721 x 1440 float32.
 
-A chunk holds a day of the whole globe. With an hour to a chunk, a grid this small would measure the
-cost of HTTP requests, which is nothing beside a real chunk of 1 GB.
+Only a pool of chunks is stored, which runs once through the seasons. Each year takes a random half
+of the pool, or less, in that order. So years differ, although their keys share the pool's files.
 """
 
-import json
-import multiprocessing
-import os
-from concurrent.futures import ProcessPoolExecutor
+import functools
+import math
+import warnings
+from concurrent.futures import ThreadPoolExecutor
 from datetime import date
 from pathlib import Path
 
-import numcodecs
 import numpy as np
-import xarray as xr
 import zarr
 
 from bench.common import fields
 
 YEARS = range(1980, 2025)
 VARIABLES = ("t2m", "d2m", "sst")
-# The last three are percentiles that no archive precomputes.
-QUANTILES = {f"p{n:02}": n / 100 for n in (5, 10, 25, 50, 75, 90, 95, 99, 33, 67, 88)}
-HOURS_PER_CHUNK = 24
-DEFAULT_GRID = "18x36"
+GRID, CELLS_PER_DEGREE = (721, 1440), 4
+LATITUDES, LONGITUDES = np.linspace(90, -90, GRID[0]), np.linspace(0, 360, GRID[1], False)
+CHUNK_BYTES = 4 * GRID[0] * GRID[1]
+CODECS = ("blosc", "zstd")
+POOL_CHUNKS = 256
+HOURS_PER_YEAR = 8766
+# https://github.com/Blosc/c-blosc/blob/main/README_CHUNK_FORMAT.rst
+BLOSC_HEADER_BYTES, BLOSC_BLOCK_SIZE_AT, BLOSC_FLAGS_AT, BLOSC_IS_COPY = 16, 8, 2, 0x2
+MAX_BLOSC_TABLE_END = 4096
 
 
 class Archive:
-    """A folder with the Zarr store in `zarr`, the answers in `answers`, and `sizes.json`."""
+    def __init__(self, folder: Path, codec: str, steps_per_year: int):
+        """Writes the pool into `folder` unless it is there. It serves any `steps_per_year`."""
+        self.pool, self.format = folder.resolve() / codec, fields.FORMATS[codec]
+        if not self.pool.exists():
+            write_pool(self.pool, self.format)
+        step = np.timedelta64(round(HOURS_PER_YEAR / steps_per_year), "h")
+        self.times = np.arange(f"{YEARS[0]}", f"{YEARS.stop}", step, "M8[h]")
+        # For each variable, the chunk of the pool that each time step has.
+        self.members = {variable: self._draw_members(variable) for variable in VARIABLES}
+        read_layout = blosc_layout if codec == "blosc" else whole_layout
+        layouts = {name: [read_layout(file) for file in self.files(name)] for name in VARIABLES}
+        # The decoded size of a block: the smallest part of a chunk that can be decoded alone.
+        (self.block_bytes,) = {size for own in layouts.values() for size, _ in own}
+        # For each variable and time step: the stored size of the header, and then of each block.
+        self.part_bytes = {
+            variable: np.array([sizes for _, sizes in own])[self.members[variable]]
+            for variable, own in layouts.items()
+        }
 
-    def __init__(self, folder: Path):
-        self.folder = folder
-        sizes = json.loads((folder / "sizes.json").read_text())
-        self.grid, self._year_bytes = tuple(sizes["grid"]), sizes["year_bytes"]
+    def _draw_members(self, variable: str) -> np.ndarray:
+        members = []
+        for year in YEARS:
+            steps = len(self.steps(date(year, 1, 1), date(year + 1, 1, 1)))
+            chance = np.random.default_rng([VARIABLES.index(variable), year])
+            own = np.sort(chance.choice(POOL_CHUNKS, min(steps, POOL_CHUNKS // 2), replace=False))
+            members.append(own[np.arange(steps) * len(own) // steps])
+        return np.concatenate(members)
 
-    @classmethod
-    def open_or_write(cls, folder: Path, grid: str) -> "Archive":
-        if not (folder / "sizes.json").exists():
-            write(folder, tuple(map(int, grid.split("x"))))
-        return cls(folder)
+    def steps(self, start: date, stop: date) -> range:
+        return range(*np.searchsorted(self.times, np.array([start, stop], "M8[h]")))
 
-    def stored_bytes(self, variable: str, years) -> int:
-        return sum(self._year_bytes[f"{variable}-{year}"] for year in years)
+    def files(self, variable: str) -> list[Path]:
+        return [self.pool / f"{variable}-{member}" for member in range(POOL_CHUNKS)]
+
+    @functools.cached_property
+    def chunks(self) -> dict[str, Path]:
+        """The file of each key."""
+        files = {variable: self.files(variable) for variable in VARIABLES}
+        return {
+            self.format.key(step, variable): files[variable][member]
+            for variable, members in self.members.items()
+            for step, member in enumerate(members)
+        }
 
     @property
     def total_bytes(self) -> int:
-        return sum(self._year_bytes.values())
+        return int(sum(sizes.sum() for sizes in self.part_bytes.values()))
 
-    @property
-    def two_year_bytes(self) -> int:
-        """What the request that all times are compared with reads."""
-        return self.stored_bytes(VARIABLES[0], YEARS[-2:])
+    def write_metadata(self, store: Path):
+        fields.write_metadata(store, self.format, GRID, self.times.astype("M8[ns]"), VARIABLES)
+        with warnings.catch_warnings(action="ignore"):  # Zarr 3 has not specified this yet.
+            zarr.consolidate_metadata(store)
 
-    def expected(self, variable: str, days: range) -> dict[str, np.ndarray]:
-        """Each statistic of these days, for the whole globe. They are stored once known."""
-        if (path := answers_path(self.folder, variable, days)).exists():
-            with np.load(path) as answers:
-                return dict(answers)
-        chunks = (chunk_path(self.folder, variable, day).read_bytes() for day in days)
-        decoded = b"".join(numcodecs.Zstd().decode(chunk) for chunk in chunks)
-        values = np.frombuffer(decoded, "f4").reshape(-1, *self.grid)
-        rows = [statistics_of(row) for row in np.split(values, self.grid[0], axis=1)]
-        answers = {name: np.concatenate([row[name] for row in rows]) for name in rows[0]}
-        # Another run may be reading the same archive, so the file appears whole.
-        np.savez(partial := path.with_suffix(f".{os.getpid()}.npz"), **answers)
-        partial.replace(path)
-        return answers
+    def decode_pool(self, variable: str) -> np.ndarray:
+        """The values of the variable's pool, by member, row and column: 1 GB."""
+        values, (codec,) = np.empty((POOL_CHUNKS, *GRID), "f4"), self.format.codecs
+        for file, field in zip(self.files(variable), values, strict=True):
+            codec.decode(file.read_bytes(), field)
+        return values
 
 
-def answers_path(folder: Path, variable: str, days: range) -> Path:
-    return folder / f"answers/{variable}-{days.start}-{days.stop}.npz"
+def blosc_table(chunk: bytes) -> tuple[int, np.ndarray, np.ndarray]:
+    """The decoded size of a block, and where each block starts and ends. `chunk` may be cut short
+    after its table."""
+    if chunk[BLOSC_FLAGS_AT] & BLOSC_IS_COPY:
+        raise ValueError("the chunk is not compressed, and so has no table of blocks")
+    block_bytes, stored_bytes = np.frombuffer(chunk, "<u4", 2, BLOSC_BLOCK_SIZE_AT).tolist()
+    blocks = math.ceil(CHUNK_BYTES / block_bytes)
+    starts = np.frombuffer(chunk, "<u4", blocks, BLOSC_HEADER_BYTES).astype(int)
+    # The blocks lie in any order, so each ends at the next greater offset.
+    edges = np.sort([*starts, stored_bytes])
+    return block_bytes, starts, edges[np.searchsorted(edges, starts, "right")]
 
 
-def chunk_path(folder: Path, variable: str, day: int) -> Path:
-    return folder / f"zarr/{variable}/c/{day}/0/0"
+def shuffle_blocks(chunk: bytes, chance: np.random.Generator) -> bytes:
+    """Stores the blocks in a random order, as the threads of numcodecs do. Their own order depends
+    on the machine's load, so it would give each machine another archive."""
+    _, starts, ends = blosc_table(chunk)
+    order = chance.permutation(len(starts))
+    sizes, table = (ends - starts)[order], np.empty(len(starts), "<u4")
+    table[order] = starts.min() + sizes.cumsum() - sizes
+    blocks = (chunk[starts[block] : ends[block]] for block in order)
+    return b"".join([chunk[:BLOSC_HEADER_BYTES], table.tobytes(), *blocks])
 
 
-def day_number(year: int, month: int = 1) -> int:
-    """The number of the month's first day in the archive. Month 13 is the next year's January."""
-    return (date(year + (month - 1) // 12, (month - 1) % 12 + 1, 1) - date(YEARS[0], 1, 1)).days
+def blosc_layout(file: Path) -> tuple[int, np.ndarray]:
+    """The decoded size of a block, and the stored sizes of the header and of each block."""
+    with file.open("rb") as chunk:
+        block_bytes, starts, ends = blosc_table(chunk.read(MAX_BLOSC_TABLE_END))
+    return block_bytes, np.array([starts.min(), *(ends - starts)])
 
 
-def days_of(year: int) -> range:
-    return range(day_number(year), day_number(year + 1))
+def whole_layout(file: Path) -> tuple[int, np.ndarray]:
+    """As `blosc_layout`, for a chunk that is a single block."""
+    return CHUNK_BYTES, np.array([0, file.stat().st_size])
 
 
-def coordinates(grid: tuple[int, int]) -> dict[str, np.ndarray]:
-    return {"lat": np.linspace(90, -90, grid[0]), "lon": np.linspace(0, 360, grid[1], False)}
-
-
-def write(folder: Path, grid: tuple[int, int]):
-    write_metadata(folder / "zarr", grid)
-    (folder / "answers").mkdir()
-    with ProcessPoolExecutor(mp_context=multiprocessing.get_context("forkserver")) as workers:
-        tasks = {
-            f"{variable}-{year}": workers.submit(write_year, folder, grid, variable, year)
-            for variable in VARIABLES
-            for year in YEARS
-        }
-    sizes = {"grid": grid, "year_bytes": {name: task.result() for name, task in tasks.items()}}
-    (folder / "sizes.json").write_text(json.dumps(sizes))
-
-
-def write_metadata(store: Path, grid: tuple[int, int]):
-    hours = HOURS_PER_CHUNK * days_of(YEARS[-1]).stop
-    labels = {"time": xr.date_range(f"{YEARS[0]}", periods=hours, freq="h")} | coordinates(grid)
-    xr.Dataset(coords=labels).to_zarr(store, zarr_format=3, consolidated=False)
-    for variable in VARIABLES:
-        zarr.open_group(store).create_array(
-            variable,
-            shape=(hours, *grid),
-            chunks=(HOURS_PER_CHUNK, *grid),
-            dtype="f4",
-            fill_value=np.nan,
-            dimension_names=list(labels),
-            compressors=[zarr.codecs.ZstdCodec()],
-            attributes={"units": "K"},
-        )
-
-
-def write_year(folder: Path, grid: tuple[int, int], variable: str, year: int) -> int:
-    """Writes one year's chunks and answers, and returns the chunks' size."""
-    seed, days = VARIABLES.index(variable), days_of(year)
-    hours = range(HOURS_PER_CHUNK * days.start, HOURS_PER_CHUNK * days.stop)
-    levels = np.stack([fields.levels(seed, grid, hour) for hour in hours])
+def field(variable: str, member: int) -> np.ndarray:
+    seed = VARIABLES.index(variable)
+    levels = fields.levels(seed, GRID, member * HOURS_PER_YEAR // POOL_CHUNKS)
     values = (levels * fields.STEP_K + fields.MIDDLE_K).astype("f4")
     if variable == "sst":
-        is_land = fields.patterns(seed, grid)[0] > 1
-        values[:, is_land] = np.nan
-    stored_bytes = 0
-    for day, chunk in zip(days, np.split(values, len(days)), strict=True):
-        path = chunk_path(folder, variable, day)
-        path.parent.mkdir(parents=True)
-        stored_bytes += path.write_bytes(numcodecs.Zstd(0).encode(chunk))
-    np.savez(answers_path(folder, variable, days), **statistics_of(values))
-    return stored_bytes
+        values[fields.patterns(seed, GRID)[0] > 1] = np.nan  # Land
+    return values
 
 
-def statistics_of(values: np.ndarray) -> dict[str, np.ndarray]:
-    """A cell is missing in all hours or in none, so NumPy need not skip missing values."""
-    series = np.sort(values.transpose(1, 2, 0)).astype("f8")
-    quantiles = np.quantile(series, list(QUANTILES.values()), axis=-1)
-    return dict(zip(QUANTILES, quantiles, strict=True)) | {
-        "mean": series.mean(axis=-1),
-        "max": series.max(axis=-1),
-        "min": series.min(axis=-1),
-        "count": np.isfinite(series).sum(axis=-1),
-    }
+def write_pool(pool: Path, form: fields.Format):
+    (partial := pool.with_suffix(".partial")).mkdir(parents=True, exist_ok=True)
+    (codec,) = form.codecs
+
+    def write_chunk(variable: str, member: int):
+        chunk = codec.encode(field(variable, member))
+        if codec.codec_id == "blosc":
+            chance = np.random.default_rng([VARIABLES.index(variable), member])
+            chunk = shuffle_blocks(chunk, chance)
+        (partial / f"{variable}-{member}").write_bytes(chunk)
+
+    with ThreadPoolExecutor(8) as workers:
+        for variable in VARIABLES:
+            list(workers.map(functools.partial(write_chunk, variable), range(POOL_CHUNKS)))
+    partial.rename(pool)

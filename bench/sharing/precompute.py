@@ -3,36 +3,33 @@
 Times the main job on input that nobody has read, alternately undeclared and declared.
 """
 
-import argparse
 import json
 import statistics
 
-from bench.sharing.session import Session, add_options, open_session, parse_options
-from bench.sharing.traffic import Request
+from bench.sharing.session import Session, make_parser, open_archive, open_session
+from bench.sharing.traffic import GLOBE, REGIONS, Request
 
 
 def measure(session: Session) -> dict:
     def wait_s(**request) -> float:
-        response = session.run(Request(**request))
-        session.check(response)
-        return round(response.wait_s, 3)
+        return round(session.run(Request(**request)).wait_s, 3)
 
     times = {}
-    for name, region in (("global", "globe"), ("regional", "europe")):
+    for name, area in (("global", GLOBE), ("regional", REGIONS[1])):
         session.use_new_source()
-        times[f"{name}_undeclared_s"] = wait_s(region=region)
+        times[f"{name}_undeclared_s"] = wait_s(area=area)
         session.use_new_source()
         session.declare_source()
-        times[f"{name}_precomputing_s"] = wait_s(region=region)
+        times[f"{name}_precomputing_s"] = wait_s(area=area)
     return times | {"served_s": wait_s(statistics=("p10",))}
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    add_options(parser, variants=["precompute"])
+    parser = make_parser(__doc__)
+    parser.set_defaults(cache_share=0)
     parser.add_argument("--repeats", type=int, default=3)
-    options = parse_options(parser)
-    with open_session(options, options.variants[0]) as session:
+    options = parser.parse_args()
+    with open_session(options, open_archive(options)) as session:
         # The first round warms the nodes up.
         runs = [measure(session) for _ in range(1 + options.repeats)][1:]
     for name in runs[0]:

@@ -1,145 +1,88 @@
-"""A queueing model of a day's two-year requests: what the best order of the queue could give.
+"""A queueing model of a day: the waits that the best order of the queue could give.
 
-Only the store takes time, and it serves one month of one request at a time. There are no faults,
-the longer jobs get only the store's idle time, and whatever a cache holds is free.
+The store serves one request at a time, and can switch at any moment. It serves no part twice,
+as if caches were free and had no limit. A request ends FIXED_S after its last part. There are no
+faults. The best of several orders is an estimate of the least possible wait, and not a proof.
 """
 
-import bisect
-import collections
 import functools
-import itertools
+import heapq
 from dataclasses import dataclass
 
 import numpy as np
 
-from bench.sharing.archive import VARIABLES, YEARS, day_number, days_of
-from bench.sharing.traffic import REGIONS, REGIONS_GRID, STATISTICS, Request
-
-MONTHS_PER_UNIT = 24
-PRECOMPUTED = frozenset(itertools.chain(*STATISTICS))
-MONTH_STARTS = [day_number(year, month) for year in YEARS for month in range(1, 13)]
+from bench.sharing.archive import Archive
+from bench.sharing.ideal import FIXED_S, Rates, Unread, ideal_s
+from bench.sharing.traffic import Request, Series
 
 
-@dataclass
+@dataclass(eq=False)
 class Job:
-    number: int
+    # Its series, and its position in that.
+    place: tuple[int, int]
     request: Request
-    waited: float
-    # The months that it still needs from the store, by their first days.
-    unread: list[int]
-    # Those months, if each is divided among the jobs that need it.
-    own_share: float = 0
+    began_s: float
+    ideal_s: float
+    # The store's time until each of its steps is read.
+    steps_s: np.ndarray | None = None
 
     @property
-    def left(self) -> float:
-        return len(self.unread) / MONTHS_PER_UNIT
+    def left_s(self) -> float:
+        return self.steps_s[-1]
 
 
-def on_time_first(job: Job, limit: float):
-    """Earliest deadline first, but a job that will wait over `limit` anyway goes last."""
-    return job.waited + job.left > limit, -job.waited
+def on_time_first(job: Job, now_s: float, limit: float):
+    """Earliest deadline first, but a job that will wait over `limit` ideals anyway goes last."""
+    deadline_s = job.began_s + limit * job.ideal_s
+    return now_s + job.left_s + FIXED_S > deadline_s, deadline_s
 
 
-ORDERS = {
-    "shortest first": lambda job: job.left,
-    "least share first": lambda job: job.own_share,
-    "first come, first served": lambda job: -job.waited,
-    **{
-        f"most within {limit}": functools.partial(on_time_first, limit=limit)
-        for limit in (1.05, 1.15, 1.3, 1.5, 2)
-    },
-}
+ORDERS = (
+    lambda job, _: job.left_s,
+    lambda job, _: job.left_s * job.ideal_s,
+    lambda job, _: (len(job.request.years) != 2, job.left_s),
+    *(functools.partial(on_time_first, limit=limit) for limit in (1.05, 1.2, 1.5, 2, 3)),
+)
 
 
-@functools.cache
-def cells_of(region: str) -> int:
-    """A bit for each cell of the region."""
-    return sum(
-        1 << row * REGIONS_GRID[1] + column for row, column in itertools.product(*REGIONS[region])
-    )
-
-
-class Caches:
-    """The results that are known, and the months that the local caches hold (LRU)."""
-
-    def __init__(self, cache_share: float, precomputes: bool):
-        self.max_months = int(cache_share * len(VARIABLES) * len(MONTH_STARTS))
-        self.precomputes, self.months = precomputes, collections.OrderedDict()
-        self.cells = collections.defaultdict(int)
-
-    def uncached_results(self, request: Request) -> list[range]:
-        cells = cells_of(request.region)
-        return [
-            days
-            for _, days in request.periods()
-            if any(cells & ~self.cells[request.variable, days, name] for name in request.statistics)
-        ]
-
-    def hold(self, variable: str, month: int):
-        self.months[variable, month] = self.months.pop((variable, month), None)
-        if len(self.months) > self.max_months:
-            self.months.popitem(last=False)
-
-    def keep_result(self, request: Request, days: range):
-        region, names = request.region, set(request.statistics)
-        if self.precomputes and days in map(days_of, request.years):
-            region, names = "globe", names | PRECOMPUTED
-        for name in names:
-            self.cells[request.variable, days, name] |= cells_of(region)
-
-    def admit(self, request: Request) -> list[int]:
-        """The months that `request` must read from the store."""
-        periods = self.uncached_results(request)
-        bounds = (
-            [bisect.bisect_left(MONTH_STARTS, day) for day in (days.start, days.stop)]
-            for days in periods
-        )
-        months = [month for first, end in bounds for month in MONTH_STARTS[first:end]]
-        unread = [month for month in months if (request.variable, month) not in self.months]
-        for month in set(months) - set(unread):
-            self.hold(request.variable, month)
-        return unread
-
-
-def divide_shared_months(jobs: list[Job]):
-    needed = [[(job.request.variable, month) for month in job.unread] for job in jobs]
-    readers = collections.Counter(itertools.chain(*needed))
-    for job, months in zip(jobs, needed, strict=True):
-        job.own_share = sum(1 / readers[month] for month in months)
-
-
-def play(requests: list[Request], caches: Caches, order) -> list[float]:
-    """The wait of each of `requests`."""
-    coming, jobs, waits, now = list(enumerate(requests)), [], [0.0] * len(requests), 0.0
+def play(archive: Archive, rates: Rates, day: list[Series], unread: Unread, order) -> list[float]:
+    """The wait of each request, series by series."""
+    coming = sorted((series[0].at_s, (number, 0)) for number, series in enumerate(day))
+    jobs, waits_s, now_s = [], {}, 0.0
     while coming or jobs:
-        now = now if jobs else max(now, coming[0][1].at)
-        while coming and coming[0][1].at <= now:
-            number, request = coming.pop(0)
-            jobs.append(Job(number, request, now - request.at, caches.admit(request)))
-        for job in [job for job in jobs if not job.unread]:
-            jobs.remove(job)
-            waits[job.number] = job.waited
-            for days in caches.uncached_results(job.request):
-                caches.keep_result(job.request, days)
+        now_s = now_s if jobs else max(now_s, coming[0][0])
+        while coming and coming[0][0] <= now_s:
+            at_s, (number, position) = heapq.heappop(coming)
+            request = day[number][position]
+            jobs.append(Job((number, position), request, at_s, ideal_s(archive, rates, request)))
+        for job in list(jobs):
+            sizes = unread.bytes_by_step(job.request)
+            job.steps_s = rates.seconds(sizes, sizes > 0).cumsum()
+            if not job.left_s:
+                jobs.remove(job)
+                waits_s[job.place] = now_s + FIXED_S - job.began_s
+                number, position = job.place
+                for following in day[number][position + 1 : position + 2]:
+                    at_s = max(following.at_s, now_s + FIXED_S)
+                    heapq.heappush(coming, (at_s, (number, position + 1)))
         if jobs:
-            divide_shared_months(jobs)
-            first = min(jobs, key=order)
-            variable, month = first.request.variable, first.unread[0]
-            caches.hold(variable, month)
-            now += 1 / MONTHS_PER_UNIT
-            for job in jobs:
-                job.waited = now - job.request.at
-                if job.request.variable == variable and month in job.unread:
-                    job.unread.remove(month)
-    return waits
+            first = min(jobs, key=lambda job: order(job, now_s))
+            # It runs until the next arrival, or until it or a job that shares its parts may end.
+            run_s = min([job.left_s for job in jobs] + [at_s - now_s for at_s, _ in coming[:1]])
+            last = np.searchsorted(first.steps_s, run_s)
+            unread.read(first.request, last + 1)
+            now_s += first.steps_s[last]
+    return [waits_s[place] for place in sorted(waits_s)]
 
 
-def waits_by_order(days: list[list[Request]], *cache_settings) -> dict[str, np.ndarray]:
-    """The waits of the two-year requests on the last of `days`, in each order."""
-    waits = {}
-    for name, order in ORDERS.items():
-        caches = Caches(*cache_settings)
-        for day in days:
-            short = [request for request in day if request.is_short]
-            waits[name] = np.array(play(short, caches, order))
-    return waits
+def waits_in_each_order(
+    archive: Archive, rates: Rates, day: list[Series], earlier: list[Request]
+) -> np.ndarray:
+    """The waits by order and request, after the `earlier` requests have been answered."""
+    waits_s = []
+    for order in ORDERS:
+        unread = Unread(archive)
+        for request in earlier:
+            unread.read(request)
+        waits_s.append(play(archive, rates, day, unread, order))
+    return np.array(waits_s)

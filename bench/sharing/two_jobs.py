@@ -1,10 +1,10 @@
-"""A cold two-year request beside a 30-year job, on a store that is the limit.
+"""A cold two-year request beside a 30-year job, on a shared file system that is the limit.
 
 Prints each wait over the time alone, and how busy the store was during it. The long job is by year,
 or over all its years as a whole, or has begun with the two years that the request asks for.
+Of the store's options, only --total-mb-s applies. For a bucket, see `day.py`.
 """
 
-import argparse
 import contextlib
 import json
 import statistics
@@ -12,17 +12,10 @@ import tempfile
 import time
 from pathlib import Path
 
-from bench.sharing.archive import YEARS, Archive
-from bench.sharing.session import (
-    VARIANTS,
-    Session,
-    add_node,
-    add_options,
-    open_session,
-    parse_options,
-)
+from bench.sharing.archive import YEARS
+from bench.sharing.session import Response, Session, make_parser, open_archive
 from bench.sharing.traffic import Request
-from support import Cluster, binary, gridshift
+from support import Cluster
 from support.faults import SlowStore
 
 LONG_YEARS = YEARS[:30]
@@ -39,70 +32,63 @@ CASES = {
 class FileSession(Session):
     """Reads the archive as files. They have one name, so nothing may be reused."""
 
-    def __init__(self, store: SlowStore, bytes_per_s: float, *args):
+    def __init__(self, folder: Path, *args):
+        self.source = str(folder)
         super().__init__(*args)
-        self._store, self._bytes_per_s = store, bytes_per_s
 
-    @property
-    def source(self) -> str:
-        return str(self.archive.folder / "zarr")
+    def use_new_source(self):
+        pass
 
-    def store_counts(self) -> dict:
-        return {"chunk_bytes": self._store.served_bytes(), "bytes_per_s": self._bytes_per_s}
-
-    def run(self, request: Request, *flags: str):
+    def run(self, request: Request, *flags: str) -> Response:
         return super().run(request, "--no-reuse", *flags)
 
 
 @contextlib.contextmanager
-def open_file_session(options: argparse.Namespace, variant_name: str):
+def open_file_session(options):
     """Local nodes whose reads of the archive's files share one limit on bandwidth."""
-    archive, variant = Archive(options.archive), VARIANTS[variant_name]
+    archive = open_archive(options)
     with contextlib.ExitStack() as stack:
-        stack.callback(setattr, binary, "BINARY", binary.BINARY)
-        binary.BINARY = options.baseline.resolve() if variant.is_baseline else binary.BINARY
         home = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=options.work)))
-        bytes_per_s = archive.two_year_bytes / options.read_s
-        store = SlowStore(home, archive.folder.resolve() / "zarr", bytes_per_s)
+        # Hard links must be on the pool's file system.
+        folder = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=archive.pool.parent)))
+        archive.write_metadata(folder)
+        for key, file in archive.chunks.items():
+            (folder / key).parent.mkdir(parents=True, exist_ok=True)
+            (folder / key).hardlink_to(file)
+        store = SlowStore(home, folder, options.total_mb_s * 1e6)
         cluster = stack.enter_context(Cluster(home, env=store.env | {"SLOW_STORE_IS_SHARED": "1"}))
-        for _ in range(options.nodes):
-            add_node(cluster)
-        location, results = str(cluster.location), f"{home}/results"
-        yield FileSession(store, bytes_per_s, archive, location, results, variant)
+        session = FileSession(folder, options, archive, cluster, store)
+        yield session
+        session.check_answers()
 
 
 def measure(session: Session, case: str, alone_s: float) -> dict:
     long_request, request = CASES[case]
-    session.use_new_source()
     long_job = session.run(long_request, "--detach").status["id"]
     time.sleep(HEAD_START * alone_s)
-    before, began = session.store_counts(), time.monotonic()
-    response = session.run(request)
-    after, took_s = session.store_counts(), time.monotonic() - began
-    gridshift("cancel", session.cluster, long_job)
-    session.check(response)
-    busy = (after["chunk_bytes"] - before["chunk_bytes"]) / after["bytes_per_s"] / took_s
-    return {"case": case, "wait": round(response.wait_s / alone_s, 2), "busy": round(busy, 3)}
+    before = session.store.served_bytes()
+    wait_s = session.run(request).wait_s
+    busy = (session.store.served_bytes() - before) / session.rates.bytes_per_s / wait_s
+    session.ask("cancel", long_job)
+    return {"case": case, "wait": round(wait_s / alone_s, 2), "busy": round(busy, 3)}
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    add_options(parser, variants=["neither"])
-    parser.add_argument("--files", action="store_true", help="read files, on local nodes")
+    parser = make_parser(__doc__)
+    parser.set_defaults(cache_share=0)
     parser.add_argument("--repeats", type=int, default=3)
-    options, runs = parse_options(parser), []
-    for variant in options.variants:
-        with (open_file_session if options.files else open_session)(options, variant) as session:
-            alone_s = session.time_cold_request()
-            for case in CASES:
-                measured = [measure(session, case, alone_s) for _ in range(options.repeats)]
-                runs += [{"variant": variant, "alone_s": alone_s} | run for run in measured]
-                waits, busy = ([run[key] for run in measured] for key in ("wait", "busy"))
-                print(
-                    f"{variant}, {case}: alone {alone_s:.2f} s, median wait "
-                    f"{statistics.median(waits)} of {waits}, store busy {busy}",
-                    flush=True,
-                )
+    options, runs = parser.parse_args(), []
+    with open_file_session(options) as session:
+        alone_s = session.time_cold_globe()
+        for case in CASES:
+            measured = [measure(session, case, alone_s) for _ in range(options.repeats)]
+            runs += [{"alone_s": alone_s} | run for run in measured]
+            waits, busy = ([run[key] for run in measured] for key in ("wait", "busy"))
+            print(
+                f"{case}: alone {alone_s:.2f} s, median wait "
+                f"{statistics.median(waits)} of {waits}, store busy {busy}",
+                flush=True,
+            )
     if options.json:
         options.json.write_text(json.dumps(runs) + "\n")
 

@@ -18,9 +18,10 @@ import numpy as np
 import xarray as xr
 
 from bench.common.check_cells import check_counts
-from bench.sharing.archive import QUANTILES
-from bench.sharing.session import local_cluster, reduce_flags, select_statistic
-from support import MAIN_JOB, gridshift
+from bench.sharing.answers import select_statistic
+from bench.sharing.session import add_node
+from bench.sharing.traffic import QUANTILES, reduce_flags
+from support import MAIN_JOB, Cluster, gridshift
 from support.data.synthetic_reference import hours_of, values
 
 TOGETHER = (("p90", "mean"), ("p10", "p50", "p90"))
@@ -96,8 +97,10 @@ def main():
     with contextlib.ExitStack() as stack:
         if not options.cluster:
             home = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=options.work)))
-            options.cluster = stack.enter_context(local_cluster(home, options.nodes)).location
-            options.results = home / "results"
+            cluster = stack.enter_context(Cluster(home))
+            for _ in range(options.nodes):
+                add_node(cluster, "--threads=1", "--memory=1GiB")
+            options.cluster, options.results = cluster.location, home / "results"
         runs = compare(options)
     if options.json:
         options.json.write_text(json.dumps(runs) + "\n")

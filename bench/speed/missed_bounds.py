@@ -6,11 +6,8 @@ Name several binaries to compare them. Every answer is compared with NumPy's.
 """
 
 import argparse
-import asyncio
 import itertools
-import os
 import tempfile
-import threading
 from pathlib import Path
 
 import numcodecs
@@ -18,14 +15,14 @@ import numpy as np
 import xarray as xr
 import zarr
 
-from bench.sharing.store import BUCKET, Store
+from bench.common.distant_store import BUCKET, DistantStore, list_objects
 from support import Cluster, binary
-from support.servers.s3 import client_env
 
 SIDE, HOURS = 512, np.arange(8760)
 # Each hour has one of this many maps, so that the archive is small.
 LEVELS = 128
-LATENCY_S, CONNECTION_BYTES_PER_S = 0.03, 2e6
+# The link is ample, and each connection is slow.
+CONDITIONS = ("--delay-ms=30", "--connection-mb-s=2")
 
 SEASON, DAY = -np.cos(2 * np.pi * HOURS / 8760), -np.cos(2 * np.pi * HOURS / 24)
 WEATHER = np.convolve(np.random.default_rng(7).normal(size=HOURS.size), np.hanning(72), "same") / 5
@@ -38,22 +35,13 @@ FIELDS = {
 }
 
 
-class ConnectionLimitedStore(Store):
-    """The link is ample, and each connection is slow."""
-
-    is_warm = np.zeros(HOURS.size, bool)
-
-    async def wait_for_link(self, size: int, key: str):
-        if not self.is_warm[int(key.split("/")[2])]:
-            await asyncio.sleep(LATENCY_S + size / CONNECTION_BYTES_PER_S)
-
-
-def write(folder: Path, series: np.ndarray) -> np.ndarray:
-    """Stores `series`, times a noise of its own in each cell. Returns the first row."""
+def write(folder: Path, series: np.ndarray) -> tuple[dict[str, Path], np.ndarray]:
+    """Stores `series`, times a noise of its own in each cell. Returns the file of each chunk,
+    and the first row."""
     time_labels = {"time": xr.date_range("2019", periods=HOURS.size, freq="h")}
-    xr.Dataset(coords=time_labels).to_zarr(folder, consolidated=False)
+    xr.Dataset(coords=time_labels).to_zarr(folder / "zarr", consolidated=False)
     layout = {"chunks": (1, SIDE, SIDE), "dimension_names": ["time", "lat", "lon"]}
-    zarr.open_group(folder).create_array(
+    zarr.open_group(folder / "zarr").create_array(
         "t2m", shape=(HOURS.size, SIDE, SIDE), dtype="f4", **layout
     )
     noise = np.random.default_rng(7).integers(4000, 4096, (LEVELS, SIDE, SIDE), "i2")
@@ -61,14 +49,12 @@ def write(folder: Path, series: np.ndarray) -> np.ndarray:
     for level in range(LEVELS):
         values = (level * noise[level].astype("f4")).tobytes()
         (folder / f"map-{level}").write_bytes(numcodecs.Zstd(1).encode(values))
-    for hour, level in enumerate(levels):
-        (folder / f"t2m/c/{hour}/0").mkdir(parents=True)
-        os.link(folder / f"map-{level}", folder / f"t2m/c/{hour}/0/0")
-    return levels[:, None] * noise[levels, 0].astype("f8")
+    chunks = {f"t2m/c/{hour}/0/0": folder / f"map-{level}" for hour, level in enumerate(levels)}
+    return chunks, levels[:, None] * noise[levels, 0].astype("f8")
 
 
-def run(home: Path, store: Store, options, level: float, first_row: np.ndarray) -> str:
-    with Cluster(home, env=client_env(f"http://127.0.0.1:{store.server_port}")) as cluster:
+def run(home: Path, store: DistantStore, options, level: float, first_row: np.ndarray) -> str:
+    with Cluster(home, env=store.env()) as cluster:
         for node in range(options.nodes):
             size = (f"--threads={options.threads}", "--memory=4GiB")
             cluster.add(1, *size, f"--listen=127.0.0.{2 + node}:0")
@@ -95,16 +81,15 @@ def main():
     options = parser.parse_args()
     for name in options.fields:
         with tempfile.TemporaryDirectory(dir=options.work) as work:
-            first_row = write(Path(work, "zarr"), FIELDS[name])
-            store = ConnectionLimitedStore(("127.0.0.1", 0), Path(work, "zarr"), 0, None)
-            store.is_warm = (SEASON > 0.7) & (name == "warm-summer")
-            threading.Thread(target=store.serve_forever, daemon=True).start()
+            chunks, first_row = write(Path(work), FIELDS[name])
+            warm = set(itertools.compress(chunks, (SEASON > 0.7) & (name == "warm-summer")))
+            objects = list_objects(Path(work, "zarr"), chunks, near=warm)
             cases = itertools.product(options.levels, range(options.repeats), options.builds)
-            for level, _, binary.BINARY in cases:
-                with tempfile.TemporaryDirectory(dir=work) as home:
-                    figures = run(Path(home), store, options, level, first_row)
-                print(f"{name:12} {level} {binary.BINARY.name:20} {figures}", flush=True)
-            store.shutdown()
+            with DistantStore(objects, *CONDITIONS) as store:
+                for level, _, binary.BINARY in cases:
+                    with tempfile.TemporaryDirectory(dir=work) as home:
+                        figures = run(Path(home), store, options, level, first_row)
+                    print(f"{name:12} {level} {binary.BINARY.name:20} {figures}", flush=True)
 
 
 if __name__ == "__main__":

@@ -5,7 +5,6 @@ SOURCE is on S3. Several builds are run alternately, and every answer is compare
 """
 
 import argparse
-import contextlib
 import itertools
 import json
 import os
@@ -21,8 +20,9 @@ import numpy as np
 import zarr
 
 from bench.common import answers, fields
+from bench.common.distant_store import DistantStore
 from bench.common.measures import cpu_s
-from support import MAIN_JOB, ROOT, Cluster, S3Server, binary, folder_bytes
+from support import MAIN_JOB, Cluster, S3Server, binary, folder_bytes
 
 STORES = {
     "files": None,
@@ -39,17 +39,13 @@ STORES = {
 LARGE_OBJECTS, LARGE_OBJECT_BYTES = 2, 10**9
 
 
-@contextlib.contextmanager
-def proxy(s3: S3Server, options):
-    """Yields the environment that leads to the proxy, and a function that gives its counts."""
-    command = [ROOT / "target/release/distant-store", f"{s3.host}:{s3.port}", *options]
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as it:
-
-        def counts() -> dict:
-            print(file=it.stdin, flush=True)
-            return json.loads(it.stdout.readline())
-
-        yield s3.env | {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{int(it.stdout.readline())}"}, counts
+def counts(store: DistantStore) -> dict:
+    log = store.log()
+    return {
+        "requests": len(log),
+        "refused": sum(exchange.is_refused for exchange in log),
+        "served_bytes": sum(exchange.sent_bytes for exchange in log),
+    }
 
 
 def write_large_objects(data: Path) -> np.ndarray:
@@ -88,10 +84,10 @@ def compare(options, data: Path, work: Path, s3: S3Server, bucket: str) -> dict[
         source = data / name if store == "files" else f"{bucket}/{name}"
         request = MAIN_JOB if name == "zstd" else ("--chunks=lat=75,lon=75", MAIN_JOB[-1])
         with (
-            proxy(s3, STORES[store] or ()) as (env, counts),
+            DistantStore(f"--server={s3.host}:{s3.port}", *STORES[store] or ()) as proxy,
             tempfile.TemporaryDirectory(dir=work) as home,
         ):
-            figures = run(options, Path(home), source, request, env) | counts()
+            figures = run(options, Path(home), source, request, proxy.env()) | counts(proxy)
             np.testing.assert_array_equal(answers.found(Path(home, "out"), "p90"), expected[name])
         figures["served_share"] = figures.pop("served_bytes") / stored_bytes[name]
         runs[f"{store} {build.name}"].append(figures)
