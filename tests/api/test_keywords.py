@@ -152,7 +152,7 @@ def test_a_storage_option_that_is_none_or_off_is_not_taken_for_text(given, sent,
     monkeypatch.setattr(stores, "_given", {})
     address = stores.of_source("s3://bucket/a", {"key": "user", **given})
     assert address == "s3://bucket/a"
-    options = json.loads(stores.environment([address])["GRIDSHIFT_STORES"])["s3://bucket"]
+    options = json.loads(stores.environment([address])["GRIDSHIFT_STORAGE_OPTIONS"])["s3://bucket"]
     assert options == {"access_key_id": "user", **sent}
 
 

@@ -262,7 +262,8 @@ def test_a_result_is_not_resumed_under_a_projection_that_has_changed(tmp_path, c
     cluster.run(*request)
     zarr.open_array(tmp_path / "in/crs").attrs["standard_parallel"] = 20
     cluster.run(*request, status=2)
-    cluster.run(*request, "--update")
+    assert "earlier `crs`" in cluster.run(*request, "--update", status=2)["error"]
+    cluster.run(*request, "--overwrite")
     assert xr.open_zarr(tmp_path / "out")["crs"].attrs["standard_parallel"] == 20
 
 

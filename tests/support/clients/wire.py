@@ -151,7 +151,7 @@ def submission(
     owner = b"\1" + text(user) if user else b"\0"
     places = text(job or secrets.token_hex(8)) + text(source) + text(dest)
     resuming = b"\0"
-    flags = bytes(5)
+    flags = bytes(6)
     account = b"\1" + number(shown[0]) + number(1) + number(shown[1]) if shown else b""
     # Trailing zeros are ignored, so this outlasts a new option that is off by default.
     return SUBMIT + places + request + resuming + owner + flags + account + bytes(3)
