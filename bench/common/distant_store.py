@@ -23,6 +23,8 @@ class Exchange(NamedTuple):
     method: str
     target: str
     status: int
+    body_bytes: int
+    # Less than `body_bytes` if the client left.
     sent_bytes: int
 
     @property

@@ -22,7 +22,7 @@ def kind_of(exchange: Exchange) -> str:
         return "listing"
     if not CHUNK_TARGET.match(exchange.target):
         return "metadata"
-    if exchange.method == "HEAD" or exchange.status == 304 or exchange.sent_bytes == 1:
+    if exchange.body_bytes <= 1:
         return "check"
     return "whole" if exchange.status == 200 else "range"
 

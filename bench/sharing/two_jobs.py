@@ -56,7 +56,8 @@ def open_file_session(options):
             (folder / key).parent.mkdir(parents=True, exist_ok=True)
             (folder / key).hardlink_to(file)
         store = SlowStore(home, folder, options.total_mb_s * 1e6)
-        cluster = stack.enter_context(Cluster(home, env=store.env | {"SLOW_STORE_IS_SHARED": "1"}))
+        limit = {"SLOW_STORE_FOLDER": str(folder), "SLOW_STORE_IS_SHARED": "1"}
+        cluster = stack.enter_context(Cluster(home, env=store.env | limit))
         session = FileSession(folder, options, archive, cluster, store)
         yield session
         session.check_answers()

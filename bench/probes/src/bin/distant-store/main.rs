@@ -49,9 +49,16 @@ struct Options {
     conditions: Conditions,
 }
 
-/// When a request began and ended, its method and target, the reply's status, and the bytes of
-/// the reply's body that were sent.
-type Record = (f64, f64, String, String, u16, usize);
+/// When a request began and ended, its method and target, and then its `Outcome`.
+type Record = (f64, f64, String, String, u16, usize, usize);
+
+/// How far a reply got. The client may leave at any moment.
+#[derive(Default)]
+struct Outcome {
+    status: u16,
+    body_bytes: usize,
+    sent_bytes: usize,
+}
 
 struct Store {
     options: Options,
@@ -122,10 +129,12 @@ impl Connection {
     /// of sockets are not reported.
     async fn serve(mut self) {
         while let Ok(request) = Request::read(&mut self.client).await {
-            let (began, mut outcome) = (unix_time_s(), (0, 0));
+            let (began, mut outcome) = (unix_time_s(), Outcome::default());
             let answered = self.answer(&request, &mut outcome).await;
-            let (Request { method, target, .. }, (status, sent_bytes)) = (request, outcome);
-            self.store.log.lock().push((began, unix_time_s(), method, target, status, sent_bytes));
+            let Request { method, target, .. } = request;
+            let Outcome { status, body_bytes, sent_bytes } = outcome;
+            let record = (began, unix_time_s(), method, target, status, body_bytes, sent_bytes);
+            self.store.log.lock().push(record);
             if let Err(error) = answered {
                 if !error.is::<std::io::Error>() {
                     eprintln!("distant-store: {error:#}");
@@ -135,8 +144,7 @@ impl Connection {
         }
     }
 
-    /// Keeps the status and the bytes sent in `outcome`, since the client may leave at any moment.
-    async fn answer(&mut self, request: &Request, outcome: &mut (u16, usize)) -> Result<()> {
+    async fn answer(&mut self, request: &Request, outcome: &mut Outcome) -> Result<()> {
         let (store, conditions) = (&*self.store, &self.store.options.conditions);
         let own_reply = store.archive.as_ref().and_then(|archive| archive.answer(request));
         let is_near = own_reply.as_ref().is_some_and(|reply| reply.is_near);
@@ -154,10 +162,10 @@ impl Connection {
         };
         let client = self.client.get_mut();
         if let Some(reply) = is_refused.then(|| Reply::error(503, "SlowDown")).or(own_reply) {
-            outcome.0 = reply.status;
-            client.write_all(reply.head().as_bytes()).await?;
             let body = if request.method == "HEAD" { &[] } else { &*reply.body };
-            return transfer.send(body, client, &mut outcome.1).await;
+            (outcome.status, outcome.body_bytes) = (reply.status, body.len());
+            client.write_all(reply.head().as_bytes()).await?;
+            return transfer.send(body, client, &mut outcome.sent_bytes).await;
         }
         let server = if let Some(server) = &mut self.server {
             server
@@ -167,10 +175,10 @@ impl Connection {
         };
         server.write_all(&request.bytes).await?;
         let (head, status, body_bytes) = http::read_reply_head(server, request).await?;
-        outcome.0 = status;
+        (outcome.status, outcome.body_bytes) = (status, body_bytes);
         client.write_all(&head).await?;
-        transfer.send(server.take(body_bytes as u64), client, &mut outcome.1).await?;
-        ensure!(outcome.1 == body_bytes, "the server cut its reply to {} short", request.target);
+        transfer.send(server.take(body_bytes as u64), client, &mut outcome.sent_bytes).await?;
+        ensure!(outcome.sent_bytes == body_bytes, "the server cut a reply short");
         Ok(())
     }
 }
