@@ -1,17 +1,19 @@
 """Icechunk's own package changes a repository in a folder while Gridshift replaces its head."""
 
 import contextlib
+import datetime
 import re
 import shutil
 import subprocess
 
+import icechunk
 import pytest
 import zarr
 
 import gridshift as gs
 from support import files, gridshift
 from support.data.archives import weather, write
-from support.data.repositories import commit, read, repository, snapshots
+from support.data.repositories import commit, expire, read, repository, snapshots
 
 DATA = weather(4, (2, 2))
 NO_EXCHANGE = "--inject=renameat2:error=EINVAL"
@@ -128,3 +130,77 @@ def test_a_third_writer_that_has_built_on_the_displacement_loses_nothing(source,
     gridshift("verify", dest)
     gridshift("delete", dest, "--force")
     assert not dest.exists()
+
+
+def test_deletions_resets_and_settings_outlast_a_third_writer(source, dest):
+    def tidy(dest):
+        repo = repository(dest)
+        repo.delete_tag("v1")
+        repo.delete_branch("draft")
+        repo.delete_branch("busy")
+        repo.reset_branch("stable", empty)
+        repo.set_metadata({"owner": "ada"})
+        repo.set_feature_flag("create_tag", False)
+        repo.reopen(icechunk.RepositoryConfig(inline_chunk_threshold_bytes=7)).save_config()
+
+    add_tag(dest)
+    first = repository(dest).lookup_branch("main")
+    empty = [*repository(dest).ancestry(branch="main")][-1].id
+    for branch in ("draft", "busy", "stable"):
+        repository(dest).create_branch(branch, first)
+    kill_after_displacing(source, dest, tidy)
+    session = repository(dest).writable_session("busy")
+    zarr.open_group(session.store).attrs["title"] = "a third's"
+    third = session.commit("a third's")
+    append_day(source, dest, 2)
+    repo = repository(dest)
+    assert (repo.list_tags(), repo.list_branches()) == (set(), {"main", "busy", "stable"})
+    assert (repo.lookup_branch("stable"), repo.lookup_branch("busy")) == (empty, third)
+    assert repo.get_metadata() == {"owner": "ada"}
+    assert [flag.name for flag in repo.disabled_feature_flags()] == ["create_tag"]
+    assert repo.config.inline_chunk_threshold_bytes == 7
+    gridshift("verify", dest)
+
+
+def test_a_reset_of_a_branch_that_has_moved_on_gets_a_branch_of_its_own(source, dest):
+    first = repository(dest).lookup_branch("main")
+    add_title(dest)
+    kill_after_displacing(source, dest, lambda dest: repository(dest).reset_branch("main", first))
+    add_title(dest, "a third's")
+    append_day(source, dest, 2)
+    assert (read(dest).title, read(dest).sizes["time"]) == ("a third's", 3)
+    assert repository(dest).lookup_branch(f"lost-{first}") == first
+
+
+def test_write_protection_outlasts_a_third_writer(source, dest):
+    status = icechunk.RepoStatus(availability=icechunk.RepoAvailability.read_only)
+    kill_after_displacing(source, dest, lambda dest: repository(dest).set_status(status))
+    add_tag(dest)
+    with pytest.raises(gs.GridshiftError, match=r"read.only"):
+        append_day(source, dest, 2)
+    assert read(dest).sizes["time"] == 2
+
+
+def collect_after_displacing(source, dest):
+    kill_after_displacing(source, dest, add_title, add_tag)
+    repository(dest).garbage_collect(datetime.datetime.now(datetime.UTC))
+
+
+def test_a_displaced_commit_that_was_collected_is_reported_and_not_listed(source, dest):
+    collect_after_displacing(source, dest)
+    with pytest.raises(gs.GridshiftError, match="has lost another program's snapshot"):
+        append_day(source, dest, 2)
+    append_day(source, dest, 2)
+    assert (repository(dest).list_branches(), repository(dest).list_tags()) == ({"main"}, set())
+    expire(dest)
+    assert read(dest).t2m.equals(DATA.t2m[:3])
+    gridshift("verify", dest)
+
+
+@pytest.mark.xfail(reason="the head that stands does not name its files", raises=AssertionError)
+def test_a_displaced_commit_outlasts_a_collection(source, dest):
+    collect_after_displacing(source, dest)
+    with contextlib.suppress(gs.GridshiftError):
+        append_day(source, dest, 2)
+    assert repository(dest).list_tags() == {"v1"}
+    assert read(dest, repository(dest).lookup_tag("v1")).title == "theirs"

@@ -12,7 +12,7 @@ from zarr.core.sync import collect_aiterator, sync
 import gridshift as gs
 from support import files, gridshift
 from support.data.archives import weather, write
-from support.data.repositories import commit, expire
+from support.data.repositories import commit, expire, repository
 
 DATA = weather(8, (5, 7))
 
@@ -238,3 +238,22 @@ def test_nothing_passes_that_was_built_on_a_snapshot_that_is_gone(days, dest):
     days(4, 6, append_dim="time")
     assert findings(dest) == ["/"]
     assert "may well be sound" in gridshift("verify", dest, status=1)["warnings"][-1]
+
+
+@pytest.mark.parametrize("how", ["commit", "amend"])
+@pytest.mark.parametrize("is_edited", [False, True])
+def test_a_commit_that_copies_gridshifts_metadata_is_still_another_programs(
+    days, dest, how, is_edited
+):
+    if is_edited:
+        days(4, 6, append_dim="time")
+    ours = next(repository(dest).ancestry(branch="main"))
+    session = repository(dest).writable_session("main")
+    zarr.open_array(session.store, path="t2m")[0] = -999
+    getattr(session, how)(ours.message, metadata=ours.metadata)
+    assert findings(dest) == ["/t2m"]
+    with pytest.raises(gs.DestinationInUse):
+        days(0, 8, mode="update")
+    assert "--force" in gridshift("delete", dest, status=2)["error"]
+    expire(dest)
+    assert "/t2m" in findings(dest)

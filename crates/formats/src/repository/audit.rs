@@ -111,7 +111,7 @@ impl Repository<'_> {
 
     async fn walk(self, tip: &Tip) -> Result<Walk> {
         let listed: BTreeMap<_, _> =
-            tip.history.iter().map(|own| (&own.id, Origin::of(&own.metadata))).collect();
+            tip.history.iter().map(|own| (&own.id, Origin::of(own))).collect();
         let (mut walk, mut traces, mut needs_parent) = (Walk::default(), None, false);
         for id in self.lineage(tip)? {
             if traces.is_none() && !listed.contains_key(&id) {
@@ -248,7 +248,7 @@ impl Repository<'_> {
         id: &SnapshotId,
     ) -> Result<Option<(Option<Origin>, Tree)>> {
         if id == tip.id() {
-            return Ok(Some((Origin::of(&tip.history[0].metadata), tip.tree.clone())));
+            return Ok(Some((Origin::of(&tip.history[0]), tip.tree.clone())));
         }
         for key in [format!("snapshots/{id}")].into_iter().chain(copy_keys(id)) {
             if let Some(snapshot) = self.snapshot_in(key).await? {

@@ -24,7 +24,7 @@ use super::{
     file::{VERSION, encode},
     node::{Nodes, manifests_of},
     references::indices_in,
-    tip::{ManifestFiles, ORIGIN_KEY, Origin, Tip, Tree},
+    tip::{ManifestFiles, Origin, Tip, Tree},
 };
 
 /// How often a commit is tried, if others keep committing first.
@@ -85,7 +85,7 @@ impl Repository<'_> {
                 None,
                 VERSION,
                 message,
-                Some([(ORIGIN_KEY.into(), serde_json::json!(origin))].into()),
+                Some(origin.metadata(&id)),
                 files.into_values().collect(),
                 Some(time),
                 tree.nodes.values().cloned().map(Ok),
@@ -149,7 +149,8 @@ impl Repository<'_> {
             recent.retain(|name| !listed.contains(name));
         }
         let is_gridshifts = |version, buffer| {
-            Ok(deserialize_snapshot(version, buffer)?.metadata()?.contains_key(ORIGIN_KEY))
+            let snapshot = deserialize_snapshot(version, buffer)?;
+            Ok(Origin::of(&SnapshotInfo::from_snapshot_file(&snapshot)?).is_some())
         };
         for name in recent {
             let key = format!("snapshots/{name}");

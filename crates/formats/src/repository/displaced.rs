@@ -130,7 +130,7 @@ impl Repository<'_> {
             return Err(lost("has been collected as garbage"));
         };
         let fits = parent == tip.id();
-        if !fits && matches!(Origin::of(&snapshot.metadata), Some(Origin::Run(_))) {
+        if !fits && matches!(Origin::of(&snapshot), Some(Origin::Run(_))) {
             // The job's own records show that it has not committed, and its command commits it again.
             return self.files.write(&receipt, Bytes::new()).await;
         }
@@ -158,7 +158,7 @@ impl Repository<'_> {
     }
 
     /// The snapshot `id`, if it and all its files are there.
-    async fn whole_snapshot(self, id: &SnapshotId) -> Result<Option<SnapshotInfo>> {
+    pub(super) async fn whole_snapshot(self, id: &SnapshotId) -> Result<Option<SnapshotInfo>> {
         let parse = |version, buffer| {
             let snapshot = deserialize_snapshot(version, buffer)?;
             Ok((SnapshotInfo::from_snapshot_file(&snapshot)?, Tree::of(&snapshot)?))

@@ -12,8 +12,11 @@ use std::{
 use futures::{StreamExt, TryStreamExt, stream};
 use gridshift_storage::{BOOKKEEPING, Result};
 use icechunk_format::{
-    REPO_INFO_FILE_PATH as HEAD, SnapshotId, format_constants::FileTypeBin, repo_info::UpdateType,
-    serializers::deserialize_snapshot, snapshot::Snapshot,
+    REPO_INFO_FILE_PATH as HEAD, SnapshotId,
+    format_constants::FileTypeBin,
+    repo_info::UpdateType,
+    serializers::deserialize_snapshot,
+    snapshot::{Snapshot, SnapshotInfo},
 };
 
 use super::{
@@ -48,7 +51,7 @@ impl Repository<'_> {
 
     /// Removes the copy of Gridshift's newest snapshot before a commit on `tip`, if that is an edit's.
     pub(super) async fn remove_copy_of_edit(self, tip: &Tip) -> Result<()> {
-        let newest = tip.history.iter().find_map(|own| Some((Origin::of(&own.metadata)?, &own.id)));
+        let newest = tip.history.iter().find_map(|own| Some((Origin::of(own)?, &own.id)));
         let Some((Origin::Edit, id)) = newest else { return Ok(()) };
         let key = record_key(EDITS_COPIES, id.0).into();
         self.files.remove(&format!("{BOOKKEEPING}/{EDITS_COPIES}"), vec![key]).await
@@ -72,7 +75,7 @@ impl Repository<'_> {
     pub(super) async fn last_run(self, tip: &Tip) -> Result<Option<LastRun>> {
         let mut amended = self.amendments(tip)?;
         for snapshot in &tip.history {
-            if let Some(Origin::Run(run)) = Origin::of(&snapshot.metadata) {
+            if let Some(Origin::Run(run)) = Origin::of(snapshot) {
                 let id = &snapshot.id;
                 let tree = if id == tip.id() { tip.tree.clone() } else { self.tree(id).await? };
                 return Ok(Some(LastRun { run, tree }));
@@ -155,7 +158,10 @@ impl Repository<'_> {
         };
         self.decode((&key, FileTypeBin::Snapshot), &file, |version, buffer| {
             let snapshot = deserialize_snapshot(version, buffer)?;
-            Ok(Some((Origin::of(&snapshot.metadata()?), Tree::of(&snapshot)?)))
+            Ok(Some((
+                Origin::of(&SnapshotInfo::from_snapshot_file(&snapshot)?),
+                Tree::of(&snapshot)?,
+            )))
         })
     }
 }

@@ -50,13 +50,13 @@ fn flags_for(old: &Nodes, new: &Nodes) -> BTreeSet<Flag> {
 /// Whether the head says that `snapshot` holds the work of another program, or cannot rule that out. Its
 /// `parent` is judged by itself.
 fn may_hold_foreign_work(snapshot: &SnapshotInfo, parent: Option<&SnapshotInfo>) -> bool {
-    match Origin::of(&snapshot.metadata) {
+    match Origin::of(snapshot) {
         None => !snapshot.is_initial(),
         Some(Origin::Run(run)) if run.kept.nodes.is_empty() && run.kept.attributes.is_empty() => {
             false
         }
         // What an update has kept may be an edit's (journal 3452).
-        Some(Origin::Run(run)) => match parent.and_then(|parent| Origin::of(&parent.metadata)) {
+        Some(Origin::Run(run)) => match parent.and_then(Origin::of) {
             Some(Origin::Edit) => false,
             Some(Origin::Run(before)) => {
                 let has_new_attributes = run.kept.attributes.iter().any(|(node, keys)| {
@@ -80,8 +80,7 @@ fn committed(id: impl std::fmt::Display) -> String {
 
 /// Names one of `snapshots` that another program has made.
 fn committed_by_others(snapshots: &[SnapshotInfo]) -> Option<String> {
-    let theirs =
-        snapshots.iter().find(|own| !own.is_initial() && Origin::of(&own.metadata).is_none());
+    let theirs = snapshots.iter().find(|own| !own.is_initial() && Origin::of(own).is_none());
     theirs.map(|snapshot| committed(&snapshot.id))
 }
 

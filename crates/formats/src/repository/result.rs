@@ -155,8 +155,7 @@ impl Repository<'_> {
         if let Some(id) = self.files.recorded_snapshot(claim).await? {
             return Ok(Some(SnapshotId::new(id)));
         }
-        let has_run =
-            tip.history.iter().any(|own| matches!(Origin::of(&own.metadata), Some(Origin::Run(_))));
+        let has_run = tip.history.iter().any(|own| matches!(Origin::of(own), Some(Origin::Run(_))));
         let expired = if has_run { None } else { self.last_run(tip).await? };
         Ok(expired.filter(|last| last.run.job == job).map(|_| tip.id().clone()))
     }

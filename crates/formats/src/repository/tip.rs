@@ -15,7 +15,9 @@ use serde::{Deserialize, Serialize};
 use super::{BRANCH, Repository, node::Nodes};
 
 /// The key of a snapshot's metadata that holds its [`Origin`].
-pub(super) const ORIGIN_KEY: &str = "gridshift";
+const ORIGIN_KEY: &str = "gridshift";
+/// The key, within that, of the snapshot's own id. Gridshift 0.8.0 wrote none.
+const ID_KEY: &str = "snapshot";
 
 /// The manifests that a snapshot may name, because they are durable.
 pub(super) type ManifestFiles = BTreeMap<ManifestId, ManifestFileInfo>;
@@ -55,9 +57,18 @@ pub(super) struct Kept {
 }
 
 impl Origin {
-    /// `None` if another program has written the snapshot with this `metadata`.
-    pub fn of(metadata: &SnapshotProperties) -> Option<Self> {
-        Self::deserialize(metadata.get(ORIGIN_KEY)?).ok()
+    /// `None` if another program has written the `snapshot`, even with the metadata of one of Gridshift's.
+    pub fn of(snapshot: &SnapshotInfo) -> Option<Self> {
+        let record = snapshot.metadata.get(ORIGIN_KEY)?;
+        let is_own = record.get(ID_KEY).is_none_or(|id| *id == snapshot.id.to_string());
+        Self::deserialize(record).ok().filter(|_| is_own)
+    }
+
+    /// The metadata of the snapshot `id`, which has this origin.
+    pub fn metadata(&self, id: &SnapshotId) -> SnapshotProperties {
+        let mut record = serde_json::json!(self);
+        record[ID_KEY] = id.to_string().into();
+        [(ORIGIN_KEY.into(), record)].into()
     }
 }
 
@@ -95,7 +106,7 @@ impl Tip {
 
     /// The snapshot that the job with this id has made.
     pub fn snapshot_of(&self, job: &str) -> Option<&SnapshotId> {
-        let is_its = |snapshot: &&SnapshotInfo| matches!(Origin::of(&snapshot.metadata), Some(Origin::Run(run)) if run.job == job);
+        let is_its = |snapshot: &&SnapshotInfo| matches!(Origin::of(snapshot), Some(Origin::Run(run)) if run.job == job);
         self.history.iter().find(is_its).map(|snapshot| &snapshot.id)
     }
 }

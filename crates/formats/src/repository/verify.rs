@@ -48,8 +48,7 @@ impl Repository<'_> {
             report.sub_shuffles.iter_mut().for_each(|sub_shuffle| sub_shuffle.published = false);
         }
         if let Some(tip) = tip {
-            let is_run =
-                |own: &SnapshotInfo| matches!(Origin::of(&own.metadata), Some(Origin::Run(_)));
+            let is_run = |own: &SnapshotInfo| matches!(Origin::of(own), Some(Origin::Run(_)));
             let since_run = tip.history.split(is_run).next().unwrap_or_default();
             if last_run.is_some() && self.foreign_work(since_run).await?.is_some() {
                 report.warnings.push(FOREIGN_WARNING);
