@@ -60,7 +60,7 @@ def test_random_appends_and_corrections(cluster, tmp_path, seed):
     draw, dest = random.Random(seed), tmp_path / ("out.icechunk" if slides else "out")
     steps, steps_a_chunk = draw.randrange(300, 1800), draw.choice([5, 31, 73, 400])
     archive = GrowingArchive(DATA, tmp_path / "in", steps, steps_a_chunk)
-    request = list(REQUESTS.values())[seed % len(REQUESTS)]
+    first = request = list(REQUESTS.values())[seed % len(REQUESTS)]
     update(cluster, request, archive.path, dest, draw.choice(["update", "w-"]))
     for turn in range(4):
         if draw.random() < 0.7:
@@ -71,15 +71,16 @@ def test_random_appends_and_corrections(cluster, tmp_path, seed):
             request = draw.choice(list(REQUESTS.values()))
         try:
             # Another request may have fewer values at the same labels.
-            update(cluster, request, archive.path, dest, allow_loss=turn == 3)
+            update(cluster, request, archive.path, dest, allow_loss=request is not first)
         except errors.DestinationInUse as refusal:
-            if turn < 3 or "has opened it earlier" not in str(refusal):
+            if request is first or slides or "has opened it earlier" not in str(refusal):
                 raise
+            xr.testing.assert_identical(gridshift.open(dest), gridshift.open(tmp_path / "fresh2"))
             update(cluster, request, archive.path, dest, "w")
         update(cluster, request, archive.path, fresh := tmp_path / f"fresh{turn}", "w-")
         xr.testing.assert_identical(gridshift.open(dest), gridshift.open(fresh))
         assert support.gridshift("verify", dest)["complete"]
-    support.gridshift("delete", dest, *["--force"] * slides)
+    support.gridshift("delete", dest)
     assert not dest.exists()
 
 
