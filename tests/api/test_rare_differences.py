@@ -99,3 +99,9 @@ def test_labels_of_text_are_not_stored_with_gaps(write, tmp_path):
 def test_windows_do_not_take_the_name_of_a_variable():
     with pytest.raises(gridshift.RequestRefused, match="Rename one"):
         gridshift.source(X.to_dataset()).rolling(lon=2).construct("x")
+
+
+@pytest.mark.xfail(reason="a result has no place for it", raises=AssertionError)
+def test_a_copy_keeps_a_coordinate_that_no_variable_has(tmp_path):
+    X.to_dataset().assign_coords(level=[1000, 850]).to_zarr(tmp_path / "in", consolidated=False)
+    assert "level" in gridshift.source(tmp_path / "in").to_zarr(tmp_path / "out").coords

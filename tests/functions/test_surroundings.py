@@ -1,6 +1,8 @@
 """What a function takes from around it: the environment, warnings, and the other cells."""
 
 import base64
+import contextlib
+import decimal
 import functools
 import os
 import subprocess
@@ -216,3 +218,13 @@ def test_a_trials_process_keeps_its_id_until_its_group_is_killed(monkeypatch):
     with pytest.raises(subprocess.CalledProcessError):
         trial.in_new_process("no_such_task", (), 600, "PATH")
     assert was_taken == [True]
+
+
+@pytest.mark.xfail(reason="the standard library needs no `setup=`", raises=AssertionError)
+def test_a_setting_of_the_standard_library_reaches_the_nodes_or_is_refused():
+    def third(values, axis):
+        return values.max(axis) * float(decimal.Decimal(1) / 3)
+
+    with decimal.localcontext(prec=2), contextlib.suppress(gridshift.RequestRefused):
+        found = gridshift.source(T2M).reduce(third, "time").values
+        np.testing.assert_allclose(found, T2M.reduce(third, "time"), rtol=1e-6)
