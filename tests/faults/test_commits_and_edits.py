@@ -123,7 +123,8 @@ def add_group(dest, name: str, base: str) -> list:
     (folder / "group").write_text('{"zarr_format": 3, "node_type": "group"}')
     key = f"{name}/zarr.json"
     plan = {"base": base, "request": 0, "description": name, "documents": [key], "seen": {}}
-    (folder / "plan").write_text(json.dumps(plan | {"folders": {str(folder): {key: "group"}}}))
+    plan |= {"merged": [], "folders": {str(folder): {key: "group"}}}
+    (folder / "plan").write_text(json.dumps(plan))
     return ["edit", dest, f"--plan={folder}/plan"]
 
 

@@ -1,5 +1,7 @@
 """A value that only a valid range would mask fails the job, unless the request has a rule."""
 
+import functools
+
 import netCDF4
 import numpy as np
 import pytest
@@ -57,7 +59,8 @@ def test_a_concatenation_names_the_store_and_the_date_of_a_bad_chunk(tmp_path, o
     second = save(tmp_path / "b.zarr", values("2012"))
     if is_missing:
         (second / "x/c/2/0/0").unlink()
-    joined = gridshift.concat([gridshift.source(part).x for part in (first, second)], "time")
+    parts = [gridshift.source(part).x for part in (first, second)]
+    joined = gridshift.concat(parts, "time", time_gaps="allow")
     with pytest.raises(gridshift.JobFailed, match=r"b\.zarr/x/c/2/0/0 \(2012-01-05"):
         joined.max("time").compute(**on)
 
@@ -158,13 +161,13 @@ def test_each_source_has_its_own_way(tmp_path, on):
 def test_each_file_has_its_own_range(tmp_path, on):
     save(tmp_path / "2011.nc", values("2011", 66), ("f4", {"valid_max": 100.0}))
     save(tmp_path / "2012.nc", values("2012"), "packed")
-    files = tmp_path / "*.nc"
-    assert gridshift.source(files).x.sel(time="2011").max().compute(**on) == 66
-    assert gridshift.source(files, valid_range="ignore").x.max().compute(**on) == 77
-    assert gridshift.source(files, valid_range="apply").x.max().compute(**on) == 66
+    files = functools.partial(gridshift.source, tmp_path / "*.nc", time_gaps="allow")
+    assert files().x.sel(time="2011").max().compute(**on) == 66
+    assert files(valid_range="ignore").x.max().compute(**on) == 77
+    assert files(valid_range="apply").x.max().compute(**on) == 66
     with pytest.raises(gridshift.JobFailed, match=r"2012.nc.* holds 77"):
-        gridshift.source(files).x.max().compute(**on)
-    assert gridshift.source(files).x.compute(**on).max() == 77
+        files().x.max().compute(**on)
+    assert files().x.compute(**on).max() == 77
 
 
 def test_an_applied_range_masks_what_netcdf4_masks(tmp_path, on):
