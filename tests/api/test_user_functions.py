@@ -129,6 +129,10 @@ def test_a_template_does_not_round_what_map_blocks_returns(archive, cluster):
         x.map_blocks(third_unless_all_positive, template=x).compute(cluster=cluster.location)
 
 
+def times_area(block):
+    return block.drop_attrs() * xr.DataArray(2.0, attrs={"units": "m2"})
+
+
 def in_days(block):
     return (block > 0).assign_attrs(units="days", long_name="Warm days")
 
@@ -144,6 +148,11 @@ def in_days(block):
         (lambda x: x.to_dataset().map_blocks(lambda block: -block).x, {"long_name": "Heat"}),
         (lambda x: x.map_blocks(in_days, template=x), {"units": "days", "long_name": "Warm days"}),
         (lambda x: x.map_blocks(lambda block: block.assign_attrs(units="K")), {"units": "K"}),
+        (
+            lambda x: x.map_blocks(lambda block: in_days(block) / 7, template=x),
+            {"long_name": "Heat"},
+        ),
+        (lambda x: x.map_blocks(times_area, template=x), {"long_name": "Heat"}),
     ],
 )
 def test_a_result_has_only_the_units_that_its_function_states(call, expected, archive, cluster):

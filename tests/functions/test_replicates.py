@@ -144,3 +144,32 @@ def test_a_generator_inside_an_argument_gives_each_cell_and_call_other_numbers()
 def test_equal_calls_are_merged_under_one_name():
     x = gridshift.source(X)
     assert [*gridshift.merge([x.reduce(np.max, "time") for _ in range(2)])] == ["x"]
+
+
+def noisy_with_mean(x):
+    noisy = x + np.random.default_rng().random(x.shape)
+    return noisy, noisy.mean(-1)
+
+
+def by_apply_ufunc(x):
+    cores = {"input_core_dims": [["time"]], "output_core_dims": [["time"], []]}
+    return gridshift.apply_ufunc(noisy_with_mean, x, dask="parallelized", **cores)
+
+
+def by_map_blocks(x):
+    def described(block):
+        noisy = block + np.random.default_rng().random(block.shape)
+        return xr.Dataset({"noisy": noisy, "average": noisy.mean("time")})
+
+    both = x.chunk(cell=20).map_blocks(described)
+    return both.noisy, both.average
+
+
+@pytest.mark.parametrize("call", [by_apply_ufunc, by_map_blocks])
+def test_outputs_that_keep_different_dimensions_come_from_the_same_draws(call):
+    dates = xr.date_range("2000-01-01", periods=2, calendar="noleap", use_cftime=True)
+    x = X.assign_coords(time=dates, lead=("time", [6, 12]))
+    noisy, average = call(gridshift.source(x))
+    found = gridshift.Dataset({"noisy": noisy, "average": average}).compute()
+    xr.testing.assert_allclose(found.noisy.mean("time"), found.average)
+    xr.testing.assert_equal(found.coords.to_dataset(), x.coords.to_dataset())

@@ -217,19 +217,13 @@ class _Call:
             raise RequestRefused(f"the arguments do not match: {error}") from None
 
     def results(self) -> list[DataArray]:
-        """An array for each output. Those that keep the same core dimensions share an operator."""
-        by_kept: dict[frozenset[str], list[int]] = {}
-        for number, core in enumerate(self._signature.outputs):
-            by_kept.setdefault(frozenset(filter(self._is_kept, core)), []).append(number)
-        arrays, names = {}, {getattr(array, "name", None) for array in self._named_arguments()}
-        for kept, numbers in by_kept.items():
-            for number, variable in zip(numbers, self._outputs(kept, numbers), strict=True):
-                arrays[number] = DataArray._of({variable.name: variable})
-                arrays[number]._is_named = None not in names and (
-                    len(names) == 1 or self._signature.keeps_attrs
-                )
+        """An array for each output. All come from one operator, and so from the same calls."""
+        names = {getattr(array, "name", None) for array in self._named_arguments()}
+        arrays = [DataArray._of({variable.name: variable}) for variable in self._outputs()]
+        for array in arrays:
+            array._is_named = None not in names and (len(names) == 1 or self._signature.keeps_attrs)
         self._signature.udf.end_call()
-        return [arrays[number] for number in sorted(arrays)]
+        return arrays
 
     def _named_arguments(self) -> list[Any]:
         named = [arg for arg in self._args if isinstance(arg, DataArray | xr.DataArray)]
@@ -238,8 +232,11 @@ class _Call:
     def _is_kept(self, dim: str) -> bool:
         return dim in self._sizes and dim not in self._signature.excluded
 
-    def _outputs(self, kept: frozenset[str], numbers: Sequence[int]) -> list[Variable]:
+    def _outputs(self) -> list[Variable]:
         signature, udf = self._signature, self._signature.udf
+        numbers = range(len(signature.outputs))
+        kept_by_each = [{*filter(self._is_kept, core)} for core in signature.outputs]
+        kept = set.intersection(*kept_by_each)
         over = [dim for dim in self._core if dim in self._sizes and dim not in kept]
         new = {
             number: [dim for dim in signature.outputs[number] if dim not in kept]
@@ -271,7 +268,7 @@ class _Call:
             for number, dtype in zip(numbers, dtypes, strict=True)
         ]
         made = {dim: sizes[dim] for dims in new.values() for dim in dims}
-        lazy = zip(self._variables, (own._template() for own in self._lazy), strict=True)
+        lazy = [*zip(self._variables, (own._template() for own in self._lazy), strict=True)]
         adapter = self._adapter(over, new, made)
         if not signature.dtypes:
             stored = [output["dtype"] for output, _ in outputs]
@@ -282,8 +279,12 @@ class _Call:
             outputs,
             over=over,
             whole=sorted(whole),
-            code=user_functions.code(udf, adapter, list(lazy), tried),
+            code=user_functions.code(udf, adapter, lazy, tried),
         )
+        variables = [
+            user_functions.with_coordinates_along(own - kept, variable, lazy)
+            for own, variable in zip(kept_by_each, variables, strict=True)
+        ]
         return (
             variables if signature.keeps_attrs else [*map(Variable.without_attributes, variables)]
         )
@@ -310,7 +311,8 @@ class _Call:
     ) -> dict[str, Any]:
         def labels(dim: str) -> xr.DataArray | None:
             having = (own for own in self._arrays if dim in getattr(own, "indexes", ()))
-            found = next(having, None) if dim not in self._signature.excluded else None
+            is_of_own_labels = dim in self._signature.excluded or dim in self._sizes
+            found = None if is_of_own_labels else next(having, None)
             return None if found is None else found[dim]
 
         first = next(own for own in self._args if hasattr(own, "dims"))

@@ -64,6 +64,13 @@ def with_xarrays_chunks(variables: Sequence[Variable], whole: Collection[str]) -
     return [*map(rechunked, variables)]
 
 
+def is_one_chunk(variables: Sequence[Variable], dim: str, size: int) -> bool:
+    """Whether neither `chunk` nor an xarray source cuts any of `variables` along `dim`."""
+    having = (own.node for own in variables if dim in own.dims)
+    rules = {rule for node in having for rule, *_ in _chunks_along(dim, node, set())}
+    return all(rule == "all" or (isinstance(rule, int) and rule >= size) for rule in rules)
+
+
 def _chunks_along(
     dim: str, node: Node, seen: set[tuple[str, Node, bool]], is_changed: bool = False
 ) -> Iterator[tuple[int | str | None, bool, bool]]:

@@ -12,7 +12,7 @@ import numpy as np
 import xarray as xr
 
 from gridshift.api import user_functions
-from gridshift.api.blocks import with_xarrays_chunks
+from gridshift.api.blocks import is_one_chunk, with_xarrays_chunks
 from gridshift.api.computation import Computation
 from gridshift.api.operands import holding
 from gridshift.api.units import QUANTITY, UNITS, without
@@ -100,10 +100,12 @@ class MapBlocks:
         }
 
     def variables(self) -> dict[str, Variable]:
-        """The variables of the result. Those that keep the same dimensions are one operator."""
-        by_kept: dict[frozenset[Hashable], list[str | None]] = {}
+        """The variables of the result. Those that need the same blocks are one operator."""
+        arguments = [variable for variable, _ in self._lazy]
+        cut = {dim for dim, n in self._sizes.items() if not is_one_chunk(arguments, str(dim), n)}
+        by_cut: dict[frozenset[Hashable], list[str | None]] = {}
         for name, array in _arrays_of(self.template).items():
-            by_kept.setdefault(frozenset(filter(self._is_kept, array.dims)), []).append(name)
+            by_cut.setdefault(self._kept_by(array) & cut, []).append(name)
         known = {name for _, array in self._lazy for name in array.coords}
         unknown = self.template.coords.keys() - {*known, *self.template.dims, *self._added}
         if lost := sorted(map(str, unknown)):
@@ -111,8 +113,8 @@ class MapBlocks:
             warnings.warn(f"leaving out the function's coordinates {lost}. {advice}", stacklevel=3)
         made = {
             name: variable
-            for kept, names in by_kept.items()
-            for name, variable in zip(names, self._outputs(kept, names), strict=True)
+            for names in by_cut.values()
+            for name, variable in zip(names, self._outputs(names), strict=True)
         }
         self._udf.end_call()
         dropped = set(map(str, known.difference(self.template.coords, self.template.dims)))
@@ -161,8 +163,14 @@ class MapBlocks:
             return False
         return not size or labels is None or labels.equals(self._indexes.get(dim))
 
-    def _outputs(self, kept: frozenset[Hashable], names: Sequence[str | None]) -> list[Variable]:
+    def _kept_by(self, array: xr.DataArray) -> frozenset[Hashable]:
+        return frozenset(filter(self._is_kept, array.dims))
+
+    def _outputs(self, names: Sequence[str | None]) -> list[Variable]:
         arrays = {name: _arrays_of(self.template)[name] for name in names}
+        kept_by_each = [*map(self._kept_by, arrays.values())]
+        kept = frozenset.intersection(*kept_by_each)
+        kept_by_some = frozenset().union(*kept_by_each) - kept
         over = [str(dim) for dim in self._sizes if dim not in kept]
         new: dict[Any, Any] = {
             name: [dim for dim in own.dims if dim not in kept] for name, own in arrays.items()
@@ -171,7 +179,7 @@ class MapBlocks:
             dim: self.template.sizes[dim] for dims in new.values() for dim in dims
         }
         labels = {dim: self.template.indexes.get(dim) for dim in made}
-        labels |= {dim: self._indexes.get(dim) for dim in self._sizes if dim in kept}
+        labels |= {dim: self._indexes.get(dim) for dim in self._sizes if dim in kept | kept_by_some}
         adapter = functools.partial(
             adapters.blocks,
             func=self._udf.func,
@@ -183,6 +191,7 @@ class MapBlocks:
             added=self._added,
             outputs=list(new.items()),
             over=over,
+            kept_by_some=[dim for dim in over if dim in kept_by_some],
         )
         sample, tried = self._sample(kept), None
         if self._udf.memory_bytes is None or self._udf.dtype is None:
@@ -193,7 +202,7 @@ class MapBlocks:
         dtypes = [stored_type(own, self._udf.name) for own in self._types(arrays.values(), tried)]
         if self._udf.dtype is None:
             adapter = functools.partial(adapters.unrounded, adapter=adapter, dtypes=dtypes)
-        return user_functions.call(
+        variables = user_functions.call(
             with_xarrays_chunks([variable for variable, _ in self._lazy], over),
             [
                 self._output(name, dtype, kept, stated.get(name, {}))
@@ -203,6 +212,10 @@ class MapBlocks:
             needs_exact_blocks=True,
             code=user_functions.code(self._udf, adapter, self._lazy, tried),
         )
+        return [
+            user_functions.with_coordinates_along(own - kept, variable, self._lazy)
+            for own, variable in zip(kept_by_each, variables, strict=True)
+        ]
 
     def _sample(self, kept: frozenset[Hashable]) -> Sample:
         sizes = {
@@ -230,7 +243,9 @@ class MapBlocks:
         array = _arrays_of(self.template)[name]
         attributes = without(QUANTITY if "units" in stated else UNITS, array.attrs) | {**stated}
         new_dims = [
-            user_functions.new_dimension(
+            user_functions.new_dimension(str(dim), self._sizes[dim], None)
+            if self._is_kept(dim)
+            else user_functions.new_dimension(
                 str(dim), size, array[dim] if dim in array.indexes else None
             )
             for dim, size in array.sizes.items()

@@ -6,7 +6,7 @@ import functools
 import json
 import math
 import re
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import replace
 from typing import Any
 
@@ -152,6 +152,28 @@ def call(
         ).relabel({"reorder": dims})
         for index, (output, dims) in enumerate(outputs)
     ]
+
+
+def with_coordinates_along(
+    dims: Collection[Any], result: Variable, arguments: Sequence[tuple[Variable, xr.DataArray]]
+) -> Variable:
+    """`result` with the coordinates that its `arguments` have along `dims`.
+
+    The outputs of one operator keep the same dimensions. So one that only some outputs keep is
+    planned as reduced and then made anew, without labels (journal 4020).
+    """
+    assigned: set[str] = set()
+    for variable, template in arguments:
+        names = [
+            str(name)
+            for name, labels in template.coords.items()
+            if name not in assigned
+            and {*labels.dims} & {*dims}
+            and {*labels.dims} <= {*result.dims}
+        ]
+        result = result.with_coordinates(names, of=variable)
+        assigned.update(names)
+    return result
 
 
 def new_dimension(dim: str, size: int, labels: xr.DataArray | None) -> dict[str, Any]:

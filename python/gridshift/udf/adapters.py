@@ -20,10 +20,15 @@ Region = Mapping[str, slice]
 Dims = Sequence[str]
 GENERATORS = np.random.Generator, np.random.RandomState, np.random.BitGenerator, random.Random
 _DESCRIPTIONS = ("units", "units_metadata", "long_name", "standard_name", "cell_methods")
+_OPERATORS = "add and eq floordiv ge gt le lt matmul mod mul ne or pow sub truediv xor"
+_CHANGE_UNITS = (
+    "__array_ufunc__ cumulative_integrate differentiate dot integrate isin notnull rank reduce"
+)
+"""With `_OPERATORS`, xarray's methods that may change units. All reductions call `reduce`."""
 
 
 class _Inherited(str):
-    """An attribute of an argument. xarray passes it on through `x - 273.15`, where it is untrue."""
+    """An attribute that the function has not given to the array that now has it."""
 
 
 class _Described(np.ndarray):
@@ -128,6 +133,7 @@ def blocks(
     added: Mapping[str, Any],
     outputs: Sequence[tuple[str | None, Dims]],
     over: Dims,
+    kept_by_some: Dims,
     units: Mapping[str | None, str] | None,
 ) -> list[np.ndarray]:
     """`map_blocks`.
@@ -139,6 +145,7 @@ def blocks(
     of the results' new dimensions, and `labels` the pandas index of all their dimensions, or None.
     `added` has the coordinates that only the template has.
     `outputs` has each wanted variable's name (None for a DataArray) and its new dimensions.
+    Those of `over` that are `kept_by_some` outputs count as new, and are as in the input.
     `units` has those that the function must give some of them. In a trial it is None.
     """
     import xarray as xr
@@ -155,13 +162,13 @@ def blocks(
             for name, dims, attrs in variables:
                 value[name] = (dims, with_dims(next(lazy), order, dims), dict(attrs))
             value = finish(value) if finish else value
-        if units is None and isinstance(value, xr.DataArray | xr.Dataset):
-            for array in [value] if isinstance(value, xr.DataArray) else value.data_vars.values():
-                array.attrs |= {key: _Inherited(text) for key, text in _stated(array).items()}
-        passed.append(value)
+        passed.append(_as_inherited(value) if units is None else value)
+    if units is None:
+        _let_arithmetic_state_nothing()
     returned = call_on_copies(func, kwargs, *passed)
     kept = [shown[dim] for dim in region if dim not in over]
-    sizes = {**sizes, **{dim: _length(cuts[dim]) for dim in kept}}
+    as_in_input = {dim: cuts[dim] for dim in (*kept, *kept_by_some)}
+    sizes = {**sizes, **{dim: _length(cut) for dim, cut in as_in_input.items()}}
     results = []
     for name, new in outputs:
         if not isinstance(returned, xr.DataArray if name is None else xr.Dataset):
@@ -176,12 +183,10 @@ def blocks(
         for dim in dims:
             if labels[dim] is None or dim not in result.indexes:
                 continue
-            if not result.indexes[dim].equals(
-                labels[dim][slice(None) if dim in new else cuts[dim]]
-            ):
+            if not result.indexes[dim].equals(labels[dim][as_in_input.get(dim, slice(None))]):
                 raise ValueError(f"it returned other labels along {dim} than its template has")
         for key in added.keys() & result.coords.keys():
-            expected = added[key].isel({dim: cuts[dim] for dim in kept}, missing_dims="ignore")
+            expected = added[key].isel(as_in_input, missing_dims="ignore")
             if not expected.broadcast_equals(result.coords[key].variable):
                 raise ValueError(
                     f"it returned another coordinate {key} than its template has. If that depends "
@@ -189,7 +194,8 @@ def blocks(
                 )
         for coordinates, variables, _ in inputs:
             if variables is not None:
-                check_coordinates(result, coordinates.isel(cuts, missing_dims="ignore"), kept)
+                given = coordinates.isel(cuts, missing_dims="ignore")
+                check_coordinates(result, given, [*as_in_input])
         values: Any = with_dims(result.values, result.dims, [*new, *kept])
         if units is None:
             values = values.view(_Described)
@@ -198,6 +204,34 @@ def blocks(
             raise ValueError(f"it returned the units {found!r}, and in its trial {units[name]!r}")
         results.append(values)
     return results
+
+
+def _as_inherited(value: Any) -> Any:
+    """`value`. If it is an xarray object, its descriptions no longer count as stated."""
+    import xarray as xr
+
+    if isinstance(value, xr.DataArray | xr.Dataset | xr.Variable):
+        for own in (value, *(value.data_vars.values() if isinstance(value, xr.Dataset) else ())):
+            own.attrs = own.attrs | {key: _Inherited(text) for key, text in _stated(own).items()}
+    return value
+
+
+def _let_arithmetic_state_nothing() -> None:
+    """Changes xarray in the process of a trial, which ends with it.
+
+    The newest xarray passes attributes on through `tg_mean(x) - 273.15` and `x * cos(x.lat)`, and
+    so do its methods that change units.
+    """
+    import xarray as xr
+
+    def inheriting(method: Callable[..., Any]) -> Callable[..., Any]:
+        return functools.wraps(method)(lambda *args, **kwds: _as_inherited(method(*args, **kwds)))
+
+    operators = [f"__{side}{name}__" for name in _OPERATORS.split() for side in ("", "r", "i")]
+    for kind in (xr.DataArray, xr.Dataset, xr.Variable):
+        for name in (*operators, *_CHANGE_UNITS.split()):
+            if method := getattr(kind, name, None):
+                setattr(kind, name, inheriting(method))
 
 
 def _stated(array: Any) -> dict[str, str]:
