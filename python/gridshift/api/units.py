@@ -18,13 +18,19 @@ def without(keys: Collection[str], attributes: Mapping[Any, Any]) -> dict[Any, A
     return {key: value for key, value in attributes.items() if key not in keys}
 
 
+def units_in(attributes: Mapping[Any, Any]) -> str:
+    """The units that `attributes` state. None and blanks state nothing, and give empty text."""
+    units = attributes.get("units")
+    return "" if units is None else str(units).strip()
+
+
 def have_same_units(parts: Sequence[Mapping[Any, Any]], may_differ: bool = False) -> bool:
     """Whether the attributes of all `parts` state the same units, which their join may then have.
 
     xarray gives a join the units of the first part, whatever the others are in. Parts that state
     different units are refused, unless they `may_differ`.
     """
-    units = {str(attributes.get("units", "")) for attributes in parts}
+    units = {*map(units_in, parts)}
     if len(stated := sorted(units - {""})) > 1 and not may_differ:
         raise RequestRefused(
             f"the parts have different units: {' and '.join(map(repr, stated))}\n"

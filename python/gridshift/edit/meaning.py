@@ -14,6 +14,7 @@ from typing import Any
 
 import xarray as xr
 
+from gridshift.api.units import units_in
 from gridshift.edit.coding import CODING_KEYS, are_equal, comparable
 from gridshift.edit.links import LABELS, LINKS, all_linked
 from gridshift.edit.opened import Opened
@@ -81,7 +82,7 @@ def check_units_are_stated(
     in_part = {dim for dim in sizes.keys() & region if region[dim] != slice(0, sizes[dim])}
     for name in sorted({*names} - all_linked(old.stored, LABELS)):
         kinds = {side.decoded[name].dtype.kind for side in (new, old)}
-        ours, theirs = (str(side.stored[name].attrs.get("units", "")) for side in (new, old))
+        ours, theirs = (units_in(side.stored[name].attrs) for side in (new, old))
         if (ours and theirs) or kinds == {"b"} or kinds.isdisjoint("biuf"):
             continue
         pair = new.decoded.variables[name], old.decoded.variables[name]

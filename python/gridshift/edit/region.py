@@ -34,6 +34,8 @@ class Edit:
         cls, mode: str | None, append_dim: str | None, region: Region, same_units: bool
     ) -> Edit | None:
         """None if these arguments write a whole result."""
+        if same_units not in (True, False, None):
+            raise RequestRefused(f"same_units must be True or False, not {same_units!r}")
         if append_dim is None and region is None:
             is_edit = mode in get_args(EditMode)
             return cls(mode, None, None, same_units) if mode and is_edit else None
