@@ -116,22 +116,27 @@ def synthetic():
     return gridshift.source("synth://?years=2019..2020&grid=2x3")["t2m"].fillna(0)
 
 
+def save_mask(folder, number):
+    (folder / "masks").mkdir(exist_ok=True)
+    np.save(folder / "masks/mask.npy", number)
+
+
 def times_mask(folder, **options):
     """The yearly maxima times the number in a file that no text of the function names."""
 
     def masked(values, axis):
-        return values.max(axis) * np.load(*glob.glob(os.path.join(folder, "*.npy")))
+        return values.max(axis) * np.load(*glob.glob(os.path.join(folder, "masks/*.npy")))
 
-    options["files"] = [*folder.glob("*.npy")]
+    options["files"] = folder / "masks"
     limited = gridshift.function(masked, memory="100MiB", dtype="float32", per_cell=True, **options)
     return synthetic().resample(time="YS").reduce(limited)
 
 
 def test_without_a_version_a_corrected_file_never_leaves_the_old_numbers(cluster, tmp_path):
+    save_mask(tmp_path, 1.0)
     lazy, dest = times_mask(tmp_path), tmp_path / "out.zarr"
-    np.save(tmp_path / "mask.npy", 1.0)
     first = lazy.to_zarr(dest, cluster=cluster.location).t2m.load()
-    np.save(tmp_path / "mask.npy", 2.0)
+    save_mask(tmp_path, 2.0)
 
     with pytest.raises(gridshift.DestinationInUse, match=r'(?s)mode="w".*version='):
         lazy.to_zarr(dest, cluster=cluster.location)
@@ -288,7 +293,7 @@ def test_a_running_job_is_joined_only_with_a_version(version, cluster, tmp_path)
 
 @pytest.mark.parametrize("version", [None, "1"])
 def test_a_saved_plan_runs_twice_in_one_store_only_with_a_version(version, cluster, tmp_path):
-    np.save(tmp_path / "mask.npy", 1.0)
+    save_mask(tmp_path, 1.0)
     times_mask(tmp_path, version=version).plan().save(tmp_path / "plan.json")
     command = [BINARY, "run", "synth://?years=2019..2020&grid=2x3", tmp_path / "out.zarr"]
     command += ["--plan", tmp_path / "plan.json", "--cluster", cluster.location]

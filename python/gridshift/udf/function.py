@@ -39,6 +39,7 @@ class Function:
     """None says that there are no settings to make, and `...` that the user has said nothing."""
     environment: Mapping[str, str | None] | None = field(default=None, repr=False)
     files: Collection[str] = ()
+    reads_elsewhere: bool = False
     memory_bytes: int | None = None
     timeout_s: float = 3600
     dtype: DTypeLike | None = None
@@ -126,8 +127,11 @@ class Function:
     def _pickled(self, adapter: Any, files: Collection[str] | None) -> pickling.Pickled:
         # Without a version no result is kept, so it does not matter which files it reads.
         notes_files = self.version is not None
+        allowed = None
+        if files is not None:
+            allowed = {"listed": frozenset(files), "reads_elsewhere": self.reads_elsewhere}
         pickled = pickling.dumps(
-            adapter, self.name, self._setup, self.environment, notes_files, files
+            adapter, self.name, self._setup, self.environment, notes_files, allowed
         )
         if pickled.unfamiliar_packages and self.setup is ...:
             raise RequestRefused(
@@ -155,6 +159,7 @@ def function(
     setup: Callable[[], object] | EllipsisType | None = ...,
     environment: Collection[str] | Mapping[str, str | None] | None = None,
     files: str | os.PathLike[str] | Collection[str | os.PathLike[str]] | None = None,
+    reads_elsewhere: bool | None = None,
     memory: int | str | None = None,
     timeout: float | None = None,
     dtype: DTypeLike | None = None,
@@ -177,6 +182,9 @@ def function(
     files
         The files and folders that it may read, beside those that its trial reads. With a `version`,
         reading any other fails the job.
+    reads_elsewhere
+        True says that you change the `version` with whatever it reads through the network or
+        another process. Otherwise a function with a version may use neither.
     memory
         What one process that runs it may allocate, with Python and its imports: bytes, or text such
         as "2GiB". By default it is estimated from a trial on a small sample.
@@ -195,10 +203,14 @@ def function(
         raise RequestRefused(f"timeout must be a positive number of seconds, not {timeout!r}")
     if version is not None and (version == "" or not isinstance(version, str | int)):
         raise RequestRefused(f'version must be text such as "2", or an integer, not {version!r}')
+    for name, flag in {"per_cell": per_cell, "reads_elsewhere": reads_elsewhere}.items():
+        if flag not in (True, False, None):
+            raise RequestRefused(f"{name} must be True or False, not {flag!r}")
     options = {
         "version": None if version is None else str(version),
         "environment": None if environment is None else _variables(environment),
         "files": None if files is None else _paths(files),
+        "reads_elsewhere": reads_elsewhere,
         "memory_bytes": memory and _bytes(memory),
         "timeout_s": timeout,
         "dtype": dtype,

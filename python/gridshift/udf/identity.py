@@ -5,6 +5,7 @@ from __future__ import annotations
 import copyreg
 import dis
 import functools
+import glob
 import hashlib
 import io
 import os
@@ -20,6 +21,7 @@ import numpy as np
 import pandas as pd  # type: ignore[import-untyped]
 import xarray as xr
 
+from gridshift.udf.opened_files import LISTING
 from gridshift.udf.pickling import MAX_LOADED_BYTES, is_sent_by_value
 
 _MAX_HASHED_BYTES = 64 << 20
@@ -46,6 +48,8 @@ def with_files(code: str, files: Collection[str]) -> str:
 
 
 def _state_of(path: str) -> Any:
+    if path.startswith(LISTING):
+        return sorted(glob.glob(path.removeprefix(LISTING), recursive=True, include_hidden=True))
     try:
         if os.path.isdir(path):
             names = sorted(os.listdir(path))

@@ -16,7 +16,7 @@ import pickle
 import random
 import sys
 import zlib
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from types import CodeType, ModuleType
 from typing import Any, NamedTuple
@@ -59,16 +59,16 @@ def dumps(
     setup: Callable[[], object] | None,
     environment: Mapping[str, str | None] | None,
     notes_files: bool,
-    listed_files: Collection[str] | None,
+    allowed_reads: Mapping[str, Any] | None,
 ) -> Pickled:
     """The pickle of `adapter`, which holds the function `name`, with all that is not installed.
 
-    If it `notes_files`, it fails where it reads any but the `listed_files`. None allows all.
+    If it `notes_files`, `allowed_reads` are the keywords of `reading_only`. None allows all.
     """
     try:
         # A lazily opened array goes with its values, if there is room for them.
         for loads_arrays in (True, False):
-            pickled = _dumps(adapter, setup, environment, notes_files, listed_files, loads_arrays)
+            pickled = _dumps(adapter, setup, environment, notes_files, allowed_reads, loads_arrays)
             if len(pickled.text) <= _MAX_PICKLE_CHARS:
                 return pickled
     except (TypeError, pickle.PicklingError, RecursionError) as error:
@@ -88,7 +88,7 @@ def _dumps(
     setup: Any,
     environment: Mapping[str, str | None] | None,
     notes_files: bool,
-    listed_files: Collection[str] | None,
+    allowed_reads: Mapping[str, Any] | None,
     loads_arrays: bool,
 ) -> Pickled:
     # A first pass finds the packages, which decide what comes before and after the adapter.
@@ -104,8 +104,8 @@ def _dumps(
     # Both watches begin before the adapter is unpickled, since that imports its packages.
     variables = _Call(preparation.Watch, sorted(unsent), unfamiliar)
     opened = _Call(opened_files.watch, unfamiliar) if notes_files else None
-    if opened and listed_files is not None:
-        guard = {"adapter": adapter, "opened": opened, "listed": frozenset(listed_files)}
+    if opened and allowed_reads is not None:
+        guard = {"adapter": adapter, "opened": opened, **allowed_reads}
         adapter = functools.partial(opened_files.reading_only, **guard)
     steps = (
         _Call(packages.check, versions),

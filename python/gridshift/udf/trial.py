@@ -40,9 +40,6 @@ _POLL_INTERVAL_S = 0.002
 _MAX_STATE_DEPTH = 4
 _MAX_STATE_ITEMS = 1000
 
-_MAX_WATCHED_CALLS = 32
-"""Of each function. Looking for open files at every call would slow a compiler such as numba."""
-
 Block = tuple[Sequence[np.ndarray], Mapping[str, slice]]
 """The arguments and the region with which an adapter is called."""
 Place = tuple[str, ...]
@@ -74,7 +71,7 @@ class Trial(NamedTuple):
     stated: list[dict[str, str]]
     """For each result, the attributes that the function has given it, such as `units`."""
     files: list[str]
-    """The files that it has only read, apart from installed ones, if it has a version."""
+    """The files and listings that it has read, apart from installed ones, if it has a version."""
     draws: bool
     """Whether it has changed the state of a random generator that came with it."""
 
