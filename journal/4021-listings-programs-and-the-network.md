@@ -13,6 +13,7 @@ A function with a `version=` was taken for current although a folder that it lis
 | `listdir`, `scandir`, `walk`, `glob` | The names are part of the identity. On a node, another listing fails the job unless its folder is in `files=`. |
 | A failed `open` of an optional file | It counts as a read. |
 | `numpy.memmap`, which opens for update by default, and SQLite while calls are traced | They passed for writes. Only creating, truncating or write-only opens do now. |
+| A file under `.config` | It counts, unless a package reads it while it is imported. |
 | netCDF4 in another thread | New threads are traced too. |
 | Another process, and the network | The job fails unless the function has `reads_elsewhere=True`. |
 
@@ -34,6 +35,7 @@ Our first version made 3.11 slower (38 ms): each look at `frame.f_code` is itsel
 
 ## What stays
 
+Files of the installation and of the system, such as those in `/etc`, are left out on purpose, since they differ between nodes.
 Python raises no event for these. Only a tracer of system calls could see them, which needs rights that nodes often lack.
 
 - Asking only whether a file exists, or for its size or time.

@@ -327,10 +327,10 @@ def test_an_edit_needs_units_on_both_sides_or_the_users_word(store, how, stored,
 
 @pytest.mark.parametrize("units", [None, " "])
 def test_empty_units_state_nothing_and_text_is_no_word(store, units):
-    data = with_attrs("t2m", DATA, units=units)
-    early(data).to_zarr(store.path)
-    store.refuses("has no units", late(data), **APPEND)
-    store.refuses("True or False", late(data), same_units="False", **APPEND)
+    with_attrs("t2m", early(), units=units).to_zarr(store.path)
+    values = store.lazy(late()).t2m.assign_attrs(units=units)
+    store.refuses("has no units", values, **APPEND)
+    store.refuses("True or False", values, same_units="False", **APPEND)
 
 
 def test_stated_units_settle_an_edit_and_are_never_overruled(store):

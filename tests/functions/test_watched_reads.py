@@ -120,6 +120,13 @@ def test_a_file_that_is_opened_for_update_counts_as_read(write, read, cluster, t
         lazy.to_zarr(tmp_path / "out", cluster=cluster.location)
 
 
+def test_a_file_of_its_own_among_the_users_settings_counts(cluster, tmp_path):
+    (path := tmp_path / ".config/factor").parent.mkdir()
+    path.write_text("2")
+    with pytest.raises(gridshift.FunctionFailed, match=r"reads \S+/factor"):
+        times(lambda peak: peak > 200 and int(path.read_text())).compute(cluster=cluster.location)
+
+
 def in_a_worker(_):
     worker = multiprocessing.get_context("spawn").Process(target=int)
     worker.start()

@@ -23,7 +23,7 @@ from typing import Any
 LISTING = "the listing of "
 """Before a pattern of `glob`, it stands for the names that match, and not for their contents."""
 _SYSTEM_FOLDERS = ("/dev/fd", "/etc", "/proc", "/sys")
-_INSTALLED_FOLDERS = {".config", "__pycache__", "dist-packages", "site-packages", "zoneinfo"}
+_INSTALLED_FOLDERS = {"__pycache__", "dist-packages", "site-packages", "zoneinfo"}
 _COMPILED_READERS = ("h5py", "netCDF4", "pyarrow.parquet")
 """The common packages that open files without telling Python."""
 _MAX_WATCHED_CALLS = 32
@@ -63,7 +63,7 @@ class OpenedFiles:
     def __init__(self, unfamiliar_packages: Collection[str]) -> None:
         self.unwatched: str | None = None
         """What the process has done whose reads cannot be seen."""
-        self._unreported, self._written = set[str](), set[str]()
+        self._unreported, self._ignored = set[str](), set[str]()
         self._absent, self._patterns, self._updatable = set[str](), set[str](), set[str]()
         self._free_descriptor, self._calls_left = -1, dict[tuple[str, int], float]()
         self._readers = (*_COMPILED_READERS, *unfamiliar_packages)
@@ -94,7 +94,7 @@ class OpenedFiles:
         return (
             _INSTALLED_FOLDERS.isdisjoint(path.parts)
             and not any(map(path.is_relative_to, installed))
-            and self._written.isdisjoint(map(str, (path, *path.parents)))
+            and self._ignored.isdisjoint(map(str, (path, *path.parents)))
         )
 
     def _on_event(self, event: str, arguments: tuple[Any, ...]) -> None:
@@ -106,7 +106,7 @@ class OpenedFiles:
             self._unreported.add(path)
             self._updatable.add(path)
         elif event == "os.mkdir" and (path := _path_of(arguments[0])) and not os.path.exists(path):
-            self._written.add(path)
+            self._ignored.add(path)
         elif event in _LISTING_EVENTS:
             if (pattern := _pattern_of(event, arguments)) and not _is_looking_at_the_machine():
                 self._patterns.add(pattern)
@@ -122,7 +122,9 @@ class OpenedFiles:
 
     def _note_opened(self, path: str, flags: int) -> None:
         if flags & (os.O_WRONLY | os.O_CREAT | os.O_TRUNC):
-            self._written.add(path)
+            self._ignored.add(path)
+        elif "/.config/" in path and _is_looking_at_the_machine():
+            self._ignored.add(path)  # The settings of a package, which may differ between nodes.
         elif os.path.exists(path):
             self._unreported.add(path)
             if flags & os.O_RDWR:  # As `numpy.memmap` does by default.
@@ -174,7 +176,7 @@ class OpenedFiles:
                     if not is_writable:
                         self._unreported.add(path)
                     elif path not in self._updatable:
-                        self._written.add(path)
+                        self._ignored.add(path)
             self._free_descriptor = free
         return left > 1
 
