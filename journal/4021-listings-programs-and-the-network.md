@@ -20,6 +20,8 @@ A function with a `version=` was taken for current although a folder that it lis
 A glob counts by its matches, and not by the folders that it scans. Otherwise `glob("*.nc")` beside the result would make each run another request.
 Imports list folders, and `ctypes` and joblib start programs to describe the machine, so events below those modules do not count. `multiprocessing` starts a worker without any event, but first imports a module named `popen_*`.
 
+The test of a read in another thread failed once in 20 runs. The watch looks only at descriptors below the lowest free one, and its own `dup` in one thread can push another thread's file above that. Calls in netCDF4, h5py and Parquet now look at the eight descriptors on each side too.
+
 We considered letting any `files=` stand for the user's word about programs and buckets. But someone who lists one table has said nothing of a bucket. Recording ETags would need the function's own credentials in the client.
 
 ## The cost of tracing
@@ -40,4 +42,4 @@ Python raises no event for these. Only a tracer of system calls could see them, 
 
 - Asking only whether a file exists, or for its size or time.
 - Compiled code that lists a folder or uses the network by itself, as GDAL, OPeNDAP, obstore and Icechunk do.
-- Compiled code that opens a file for writing too, or closes it before a watched call of Python.
+- Compiled code that opens a file for writing too, or closes it before a watched call of Python. A less common reader can also be missed while several threads run.

@@ -28,6 +28,9 @@ _COMPILED_READERS = ("h5py", "netCDF4", "pyarrow.parquet")
 """The common packages that open files without telling Python."""
 _MAX_WATCHED_CALLS = 32
 """Of each function. Looking for open files at every call would slow a compiler such as numba."""
+_NEARBY_DESCRIPTORS = 8
+"""How far around the lowest free descriptor to look in a common reader. While other threads open
+and close their own, a file need not get the lowest."""
 _MONITORING_TOOL_ID = 3
 """One of the ids that `sys.monitoring` keeps for no debugger or profiler. A child uses 4."""
 _PATHLIB_EVENTS = ("pathlib.Path.glob", "pathlib.Path.rglob", "pathlib.Path.walk")
@@ -167,9 +170,9 @@ class OpenedFiles:
         self._calls_left[place] = left - 1
         with contextlib.suppress(OSError):
             os.close(free := os.dup(1))
-            for descriptor in (
-                range(self._free_descriptor, free) if self._free_descriptor > 0 else ()
-            ):
+            first = self._free_descriptor if self._free_descriptor > 0 else free
+            margin = _NEARBY_DESCRIPTORS if left > _MAX_WATCHED_CALLS else 0
+            for descriptor in range(max(0, min(first, free) - margin), free + margin):
                 with contextlib.suppress(OSError):
                     is_writable = fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE
                     path = os.readlink(f"/proc/self/fd/{descriptor}")
