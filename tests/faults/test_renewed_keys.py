@@ -240,8 +240,10 @@ def test_a_real_denial_waits_for_no_renewal(s3, archive, tmp_path, new_cluster, 
         with Renewals(denying, tmp_path / "keys", denial) as keys:
             cluster = new_cluster(1, env=in_profile(keys, bucket))
             failed = cluster.run(source, tmp_path / "out", *MAIN_JOB, status=1)
+            # Once the proxy is gone, a last read of the job cannot show that its key is good.
+            logs = cluster.logs()
     assert failed["failure"]["kind"] == "access_denied"
-    assert "wait for their renewal" not in cluster.logs() + failed.stderr
+    assert "wait for their renewal" not in logs + failed.stderr
 
 
 @pytest.mark.parametrize("spelling", ["False", "0", "no"])
