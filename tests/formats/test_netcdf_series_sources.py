@@ -159,11 +159,12 @@ def test_one_name_holds_each_year_in_turn_only_in_a_named_series(store, add):
     assert add(later, series="downloads")
 
 
-def test_corrected_years_are_overwritten_one_by_one_before_another_is_added(store, add):
+def test_corrected_years_are_overwritten_one_by_one_only_by_their_name(tmp_path, store, add):
     assert add(store("in.zarr", YEARS, time=100).sel(time=slice("2020")))
     corrected = store("in.zarr", YEARS + 1, time=100)
-    with pytest.warns(UserWarning, match=r"p_2020\.nc"):
-        assert add(corrected.sel(time="2019"), mode="w")
+    assert not add(corrected.sel(time="2019"), mode="w")
+    name = trailer.origin_of(tmp_path / "p_2020.nc").names()[0]
+    assert add(corrected.sel(time="2019"), mode="w", series=name)
     assert not add(corrected.sel(time="2021"), mode="w")
     assert add(corrected.sel(time="2020"), mode="w")
     assert add(corrected.sel(time="2021"))
@@ -319,12 +320,18 @@ def test_a_corrected_year_outdates_no_other_of_the_same_request(tmp_path, store,
     assert add(result.sel(time="2021"))
 
 
-def test_a_changed_baseline_is_not_overwritten_in_one_year_alone(tmp_path, store, add):
+@pytest.mark.parametrize(
+    "baseline",
+    [lambda t2m: t2m.sel(time="2019").mean("time"), lambda t2m: t2m.isel(time=5, drop=True)],
+    ids=["a mean", "one step"],
+)
+def test_a_changed_baseline_is_not_overwritten_in_one_year_alone(tmp_path, store, add, baseline):
     t2m = store("in.zarr", YEARS, time=50)
-    anomalies = t2m - t2m.sel(time="2019").mean("time")
+    anomalies = t2m - baseline(t2m)
     assert add(anomalies.sel(time=slice("2020", None)))
     zarr.open_array(tmp_path / "in.zarr/t2m")[5] = 2
     assert not add(anomalies.sel(time="2020"), mode="w")
+    assert add(anomalies.sel(time=slice("2020", None)), mode="w")
 
 
 def test_a_correction_just_after_the_job_is_not_recorded_as_its_input(
@@ -376,3 +383,12 @@ def test_joined_members_keep_the_recipe_that_0_7_0_gave_them(tmp_path):
     gridshift.concat([year, year + 1], "member").plan().save(plan := tmp_path / "plan.json")
     found = support.gridshift("schema", source, "--recipes", f"--plan={plan}")
     assert "200a4bbd9b71f968c0fa113d24f288e6" in found["recipes"]
+
+
+@pytest.mark.xfail(strict=True, reason="a file records what it read, and not what it lacked")
+def test_no_year_is_added_beside_a_winter_that_the_source_has_since_completed(store, add):
+    def winters(data, year):
+        return store("in.zarr", data, time=73).resample(time="QS-DEC").mean().sel(time=year)
+
+    add(winters(YEARS.sel(time="2019"), "2019"))
+    assert not add(winters(YEARS, "2020"))

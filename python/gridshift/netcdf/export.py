@@ -27,7 +27,6 @@ from gridshift.netcdf.series import (
     Record,
     ValuesRead,
     changed_records,
-    extent_of,
     origin_of,
     records_of,
 )
@@ -342,39 +341,31 @@ class NetCdfExport:
                 f"{self._path} has periods that are not known to be computed in the same way from "
                 f"the same source, such as {file.name}\n  {advice}."
             )
-        self._check_is_of_the_same_data(unnamed, replaced)
+        self._check_is_of_the_same_data(unnamed)
 
-    def _check_is_of_the_same_data(
-        self, kept: Mapping[Path, Origin], new: Collection[Path]
-    ) -> None:
-        """Refuses to add a period unless the source still has what the others were made of."""
+    def _check_is_of_the_same_data(self, kept: Mapping[Path, Origin]) -> None:
+        """Refuses to write a period unless the source still has what the others were made of."""
         changed = changed_records(self._source, self._plan, kept)
         unrecorded = [file for file, origin in kept.items() if origin.records is None]
-        if not (changed or unrecorded):
+        outdated = [*dict.fromkeys(file for file, _ in changed), *unrecorded]
+        if not outdated:
             return
-        needed = {extent_of(own) for each in self._planned_records.values() for own in each}
-        shared = [(file, record) for file, record in changed if extent_of(record) in needed]
+        file, *others = outdated
         if changed:
-            file, record = (shared or changed)[0]
-            variable = escape(record["variable"].rpartition("/")[2])
+            variable = escape(changed[0][1]["variable"].rpartition("/")[2])
             problem = (
                 "may have been computed from other data, or with other values of a baseline or a "
                 f"mask, such as {file.name}: what it read of {variable} has since been changed, "
                 "written again or removed"
             )
         else:
-            file = unrecorded[0]
             problem = f"do not record what they were computed from, such as {file.name}"
-        problem = f"{self._path} has periods that {problem}"
-        # Corrected periods may be replaced one after another, unless they share what has changed.
-        if self._overwrite and all(map(os.path.exists, new)) and not shared:
-            self._warn(f"{problem}. Write those again too.")
-            return
-        remedy = "write all periods again in one request" if shared else "overwrite those first"
+        which = f"it and {len(others)} more, up to {max(others).name}," if others else "it"
         name = escape(repr(kept[file].names()[0]))
         raise DestinationInUse(
-            f"{problem}\n  Choose another name, or {remedy}. If they belong "
-            f"together, give --series, or in Python series=, the name {name}."
+            f"{self._path} has periods that {problem}\n  Choose another name, or overwrite {which} "
+            "in the same request. If they belong together, or to overwrite them one by one, give "
+            f"--series, or in Python series=, the name {name}."
         )
 
     def _hidden(self, purpose: str) -> Path:

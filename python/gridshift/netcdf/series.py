@@ -102,11 +102,6 @@ def changed_records(
     return [each[number] for number in found["changed"]]
 
 
-def extent_of(record: Record) -> str:
-    """Which elements `record` is about."""
-    return json.dumps([record[key] for key in ("variable", "cells", "steps")])
-
-
 def _ask(source: str, plan: str, question: Mapping[str, Any]) -> Any:
     with tempfile.NamedTemporaryFile("w") as file:
         json.dump(question, file)
