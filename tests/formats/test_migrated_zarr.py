@@ -123,3 +123,16 @@ def test_an_append_leaves_it_as_it_is(path):
     with pytest.raises(gridshift.RequestRefused, match="would outdate"):
         later.to_zarr(path, append_dim="time")
     xr.testing.assert_equal(gridshift.source(path).compute(), DATA)
+
+
+def test_an_append_without_its_old_metadata_is_refused(path):
+    remove_old_metadata(path)
+    later = gridshift.source(DATA.assign_coords(time=xr.date_range("2020", periods=3)))
+    with pytest.raises(gridshift.RequestRefused, match="does not name its dimensions"):
+        later.to_zarr(path, append_dim="time")
+
+
+def test_a_result_still_opens(path, tmp_path):
+    gridshift.source(path).to_zarr(result := tmp_path / "result", **V2)
+    migrate(result)
+    xr.testing.assert_equal(gridshift.open(result), DATA)

@@ -47,6 +47,14 @@ class Opened:
             except ValueError:
                 check_no_array_is_short(store)
                 raise
+            except KeyError as error:
+                if not any(key in str(error) for key in ("dimension_names", "_ARRAY_DIMENSIONS")):
+                    raise
+                raise RequestRefused(
+                    "an array of the store does not name its dimensions, as after `zarr migrate "
+                    "v3`. Nothing was written\n  Restore the store's metadata of format 2, copy it "
+                    "to a new store with to_zarr, and edit that. Or give its arrays such names."
+                ) from error
         listed = consolidated_shapes(store).items()
         if any(name in stored and list(stored[name].shape) != shape for name, shape in listed):
             check_no_array_is_short(store)

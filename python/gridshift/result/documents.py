@@ -69,7 +69,8 @@ def _nodes(documents: dict[str, Any]) -> Nodes:
     for key, document in documents.items():
         path, _, name = key.rpartition("/")
         attributes = dict(documents.get(key.removesuffix(name) + ".zattrs", {}))
-        if name == "zarr.json":
+        # After `zarr migrate v3` only the `.zarray` says which dimensions and mask an array has.
+        if name == "zarr.json" and f"{key.removesuffix(name)}.zarray" not in documents:
             nodes[path] = document
         elif name == ".zgroup":
             nodes[path] = {"node_type": "group", "attributes": attributes}
