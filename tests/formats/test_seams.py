@@ -1,5 +1,7 @@
 """However files are joined, a missing one is noticed, and a whole series needs no option."""
 
+from functools import partial
+
 import numpy as np
 import pandas as pd
 import pytest
@@ -178,3 +180,73 @@ def test_uneven_times_hide_no_missing_file(tmp_path):
     assert total(gridshift.source(files)) == 300
     with is_refused():
         total(gridshift.source(files[:2] + files[3:]))
+
+
+@pytest.mark.parametrize("how", ["by coords", "combine_by_coords"])
+def test_an_extra_variable_neither_makes_a_gap_nor_hides_one(tmp_path, how):
+    parts = [part for _, part in ONES.resample(time="YS")]
+    parts[2] = parts[2].assign(u=parts[2].t2m)
+    files = save(tmp_path, parts)
+    assert total(JOINS[how](files)) == 1095
+    with is_refused():
+        total(JOINS[how](files[::2]))
+
+
+def test_a_file_with_an_extra_variable_may_lie_between_others(tmp_path):
+    parts = [part for _, part in ONES.resample(time="YS")]
+    parts[1] = parts[1].assign(u=parts[1].t2m)
+    joined = JOINS["combine_by_coords"](save(tmp_path, parts))
+    assert total(joined) == 1095
+    xr.testing.assert_equal(joined.compute(), xr.merge([ONES, parts[1].u], join="outer"))
+
+
+@pytest.mark.parametrize(
+    "join", [gridshift.merge, partial(gridshift.combine_nested, concat_dim=None)]
+)
+def test_merged_periods_hide_no_missing_file(tmp_path, join):
+    years = opened(save(tmp_path, [part for _, part in ONES.groupby("time.year")]))
+    assert total(join(years)) == 1095
+    with is_refused():
+        join(years[::2])
+    assert total(join(years[::2], time_gaps="allow")) == 365 + 364
+    assert total(join([years[0].sel(time="2003"), years[2].sel(time="2005")])) == 365 + 364
+
+
+def test_files_that_overlap_hide_no_missing_one_once_they_are_trimmed(tmp_path):
+    forecasts = save(tmp_path, [ONES.isel(time=slice(day, day + 9)) for day in range(0, 18, 3)])
+    trimmed = [own.isel(time=slice(3)) for own in opened(forecasts)]
+    assert total(gridshift.concat(trimmed, "time")) == 18
+    with is_refused():
+        total(gridshift.concat(trimmed[:2] + trimmed[3:], "time"))
+
+
+UNDATED = {
+    "lead times": ("step", pd.to_timedelta(np.arange(12) * 6, "h"), {}),
+    "lead times of one start": (
+        "step",
+        pd.to_timedelta(np.arange(12), "D"),
+        {"time": ONES.time[:1]},
+    ),
+    "years": ("time", np.arange(1990, 2002), {}),
+    "fractions of years": ("time", (1990 + np.arange(12) / 12).astype("f4"), {}),
+}
+
+
+@pytest.mark.parametrize("case", UNDATED)
+def test_a_source_notices_a_missing_file_among_times_that_are_no_dates(tmp_path, case):
+    dim, labels, start = UNDATED[case]
+    data = ONES.isel(time=slice(12)).rename(time=dim).assign_coords({dim: labels})
+    data = data.expand_dims({name: own.values for name, own in start.items()})
+    files = save(tmp_path, [data.isel({dim: [at, at + 1]}) for at in range(10, -1, -2)])
+    assert total(gridshift.source(files)) == 12
+    del files[2]
+    with is_refused():
+        total(gridshift.source(files))
+    assert total(gridshift.source(files, time_gaps="allow")) == 10
+
+
+@pytest.mark.xfail(strict=True, reason="only a dimension with dates, or called time, has seams")
+def test_yearly_statistics_hide_no_missing_file(tmp_path):
+    years = opened(save(tmp_path, [part for _, part in ONES.groupby("time.year")]))
+    with is_refused():
+        total(gridshift.concat([own.groupby("time.year").sum() for own in years[::2]], "year"))

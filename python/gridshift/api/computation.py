@@ -33,6 +33,7 @@ from gridshift.engine.clusters import (
 )
 from gridshift.engine.job import AttachedJob, DetachedJob, Job
 from gridshift.errors import RequestRefused
+from gridshift.escape import escape
 from gridshift.locations import Location, absolute
 from gridshift.netcdf.export import NetCdfExport, is_pattern
 from gridshift.result import in_memory
@@ -101,6 +102,7 @@ class Computation(Request):
         cluster = or_default(cluster)
         stored = None if temp_store else self._in_memory(cluster, progress, options)
         if stored is not None:
+            self._warn_of_what_a_copy_omits()
             parts = self._parts(stored, only_requested=True)
             return self._loaded(parts, companions_of(stored, parts))
         check_fits_memory(self.nbytes)
@@ -140,6 +142,13 @@ class Computation(Request):
                 if not companion.ndim and name not in result.variables:  # A grid mapping.
                     result[name] = companion.variable.load()
         return result
+
+    def _warn_of_what_a_copy_omits(self) -> None:
+        nodes = [*logical_plan.with_all_inputs(own.node for own in self._written.values())]
+        if self._is_whole and all(node.op in ("scan", "rechunk") for node in nodes):
+            each = (node.opened.omitted.items() for node in nodes if node.opened)
+            for name, reason in sorted({item for own in each for item in own}):
+                warnings.warn(escape(f"leaving out {name}: {reason}"), stacklevel=3)
 
     def _apply_valid_ranges(self) -> None:
         """Decodes each plain copy whose valid range is to be applied, which xarray would not do."""
@@ -298,6 +307,7 @@ class Computation(Request):
         **switches: bool,
     ) -> Job:
         self._check_is_readable()
+        self._warn_of_what_a_copy_omits()
         given = options.pop("storage_options", None)
         dest = stores.of_job(self._source, stores.register(store, given), has_options=bool(given))
         if dest.lower().endswith((".nc", ".nc4")):

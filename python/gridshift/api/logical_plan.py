@@ -30,6 +30,8 @@ class Opened:
     variables: Mapping[str, Mapping[str, Any]]
     left_out: Mapping[str, str]
     """The variables that cannot be read, each with the reason."""
+    omitted: Mapping[str, str]
+    """The groups and coordinates that belong to no variable, each with the reason."""
 
 
 @dataclass(frozen=True)

@@ -10,7 +10,7 @@ import warnings
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
-from typing import Any
+from typing import Any, Literal
 
 import numpy as np
 import xarray as xr
@@ -18,13 +18,14 @@ import xarray as xr
 from gridshift.api.alignment import check_have_same_units, templates_of, with_common_labels
 from gridshift.api.concat import OPTIONS, are_one_variable, check_are_options, concat
 from gridshift.api.dataset import DataArray, Dataset, Lazy, as_lazy
+from gridshift.api.seams import check_leave_no_gap
 from gridshift.api.source import source
 from gridshift.api.time_axis import refusal_for_times
 from gridshift.api.user_functions import plain_attributes
 from gridshift.api.variable import Variable
 from gridshift.errors import RequestRefused
 
-_OF_MERGE = {"compat", "join", "fill_value"}
+_OF_MERGE = {"compat", "join", "fill_value", "time_gaps"}
 _AS_A_SOURCE = {"data_vars": "minimal", "coords": "minimal", "compat": "override", "join": "exact"}
 """The options with which xarray joins files as `source` does."""
 _CONCURRENT_OPENS = 8
@@ -35,11 +36,13 @@ def merge(
     compat: str = "no_conflicts",
     join: str = "outer",
     fill_value: Any = None,
+    *,
+    time_gaps: Literal["error", "recurring", "allow"] | None = None,
 ) -> Dataset:
     """One Dataset of named arrays and Datasets. What they share is read and computed once.
 
     Variables of one name are combined if they have no cell in common. With `compat="override"`, the
-    first is kept. `join` and `fill_value` are those of `align`.
+    first is kept. `join` and `fill_value` are those of `align`, and `time_gaps` that of `concat`.
     """
     given = [as_dataset(part, may_be_eager=True) for part in objects]
     if not any(isinstance(part, Lazy) for part in given):
@@ -67,6 +70,7 @@ def merge(
                     f"two of the variables have the same name, {name}, and may conflict\n"
                     '  Use rename, combine_first, or compat="override".'
                 )
+            check_leave_no_gap([given[at][name] for at in having], time_gaps)
             arrays = (datasets[at][name] for at in having)
             variables[name] = functools.reduce(DataArray.combine_first, arrays)._operand(name)
     return Dataset._of_unjoined(variables)._made_of(*given)
@@ -208,11 +212,37 @@ def combine_by_coords(data_objects: Iterable[Any], **options: Any) -> Dataset:
     """Concatenates the lazy Datasets that have the same variables, in the order that xarray finds
     from their labels, and merges the results. The `options` are those of `concat`."""
     check_are_options("combine_by_coords", options)
-    alike: dict[frozenset[str], list[Dataset]] = {}
-    for dataset in map(as_dataset, data_objects):
-        alike.setdefault(frozenset(dataset), []).append(dataset)
-    combined = [_in_order_of_labels(parts, options) for parts in alike.values()]
+    groups = _to_concatenate([*map(as_dataset, data_objects)])
+    combined = [_in_order_of_labels(parts, options) for parts in groups]
     return combined[0] if len(combined) == 1 else _merged(combined, options)
+
+
+def _to_concatenate(datasets: Sequence[Dataset]) -> list[list[Dataset]]:
+    """Groups of Datasets that have the same variables.
+
+    If Datasets with other variables only continue each other, they are split by variable, so that
+    one with an extra variable neither leaves a gap among the others nor hides one.
+    """
+    alike: dict[frozenset[str], list[Dataset]] = {}
+    for dataset in datasets:
+        alike.setdefault(frozenset(dataset), []).append(dataset)
+    pairs = itertools.combinations(alike, 2)
+    sharing = [
+        itertools.product(alike[ours], alike[theirs]) for ours, theirs in pairs if ours & theirs
+    ]
+    indexes = {id(own): own.indexes for own in datasets} if sharing else {}
+    if not sharing or any(
+        _overlap([indexes[id(own)] for own in pair]) for pair in itertools.chain(*sharing)
+    ):
+        return [*alike.values()]
+    by_holders: dict[tuple[int, ...], set[str]] = {}
+    for name in dict.fromkeys(name for own in datasets for name in own):
+        holders = tuple(at for at, own in enumerate(datasets) if name in own._written)
+        by_holders.setdefault(holders, set()).add(name)
+    return [
+        [datasets[at].drop_vars([*{*datasets[at]} - names]) for at in holders]
+        for holders, names in by_holders.items()
+    ]
 
 
 def _in_order_of_labels(parts: Sequence[Dataset], options: Mapping[str, Any]) -> Dataset:

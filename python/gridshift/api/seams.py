@@ -18,6 +18,7 @@ import numpy as np
 import xarray as xr
 
 from gridshift import engine
+from gridshift.api.alignment import templates_of
 from gridshift.api.dataset import Dataset, Lazy
 from gridshift.api.logical_plan import Node, Opened, with_all_inputs
 from gridshift.api.time_axis import as_numbers, has_dates
@@ -99,11 +100,10 @@ class Seams:
         ]
         # The planner refuses only what hides a gap, but finds it by the dates of the labels.
         if gaps and not (self._has_dates and (not of_files or self._are_labels_of(of_files[0]))):
-            raise RequestRefused(
-                f"steps are missing along {self._dim}, {escape(gaps[0]['place'])}\n"
-                f"  Add the missing files, or {_ADVICE}.\n  For an archive that holds the same "
-                'part of every year or day, pass time_gaps="recurring".'
-            )
+            raise _refusal(self._dim, gaps[0])
+        # Files that overlap cover the dates of a missing one, but what is kept of them may not.
+        if not gaps and self._has_dates and any(map(_overlap, of_files)):
+            return [*self._gaps_among(self._dates_of_labels(series), True, trusts_selections)]
         return gaps
 
     def _is_even(self) -> bool:
@@ -229,6 +229,33 @@ class Seams:
         ]
         asked = {"files": described, "calendar": _calendar(files[0].labels), "may_recur": may_recur}
         return engine.call("find-gaps", plan=json.dumps(asked))["gaps"]
+
+
+def check_leave_no_gap(arrays: Sequence[Any], time_gaps: str | None) -> None:
+    """Refuses to merge `arrays` into one if steps are missing between their sources."""
+    templates = templates_of(arrays)
+    for dim, index in templates[0].indexes.items():
+        each = [own.indexes[dim] for own in templates if dim in own.indexes]
+        if len(each) < len(arrays) or not all(has_dates(own[dim]) for own in templates):
+            continue
+        if not all(map(index.equals, each)):
+            joined = xr.Dataset(coords={dim: np.concatenate([own.values for own in each])})
+            if gaps := Seams(arrays, templates, dim, joined).gaps(time_gaps, True):
+                raise _refusal(dim, gaps[0])
+
+
+def _refusal(dim: str, gap: Any) -> RequestRefused:
+    return RequestRefused(
+        f"steps are missing along {dim}, {escape(gap['place'])}\n"
+        f"  Add the missing files, or {_ADVICE}.\n  For an archive that holds the same "
+        'part of every year or day, pass time_gaps="recurring".'
+    )
+
+
+def _overlap(files: Sequence[_Dates]) -> bool:
+    """Whether two of the `files` have a date in common."""
+    each = {own.name: own.labels.values.ravel().tolist() for own in files}.values()
+    return len(set().union(*each)) < sum(len({*dates}) for dates in each)
 
 
 def _columns(rows: Sequence[Sequence[Any]]) -> list[Sequence[Any]]:

@@ -159,7 +159,7 @@ def source(
         "time_gaps": None if time_gaps == "error" else time_gaps,
         "time_overlaps": None if time_overlaps == "error" else time_overlaps,
     }
-    opened = Opened(address, described["variables"], left_out)
+    opened = Opened(address, described["variables"], left_out, described["omitted"])
     scan = Node("scan", fields, opened=opened)
     dataset = Dataset._of(
         {name: Variable(address, scan.scanning([name]), name, tuple(dims[name])) for name in dims}

@@ -226,6 +226,7 @@ impl DescribeCommand {
                 "variables": variables, "dates": dates, "left_out": left_out,
                 "faulty": left_out.keys().collect::<Vec<_>>(),
                 "text_dims": catalog.schema().text_dims, "warnings": warnings,
+                "omitted": catalog.dataset().omitted,
             }),
             lines.join("\n"),
         );

@@ -128,6 +128,15 @@ impl FileSetCatalog {
                 catalog.schema.dataset.labels.extend(labels.map(|labels| (name.clone(), labels)));
             }
         }
+        let of_first = |name: &String| Some(&files[0].coordinate(name)?.coordinate);
+        let all = files[0].coordinates.keys().filter_map(|name| Some((name, of_first(name)?)));
+        catalog.schema.omit_unused(&all.collect::<Vec<_>>());
+        for (name, _) in &files[0].in_groups {
+            if !holders.contains_key(name.as_str()) && !files[0].coordinates.contains_key(name) {
+                let reason = "it lies in a group, which is a source of its own";
+                catalog.schema.dataset.omitted.insert(name.clone(), reason);
+            }
+        }
         // A job's planner has a limit on its memory, and needs this memory back for its next steps.
         if files.len() >= MIN_FILES_TO_FREE_IN_BACKGROUND && query.indexes_in_rounds.is_none() {
             std::thread::Builder::new().spawn(move || drop(files)).ok();
@@ -158,11 +167,8 @@ impl FileSetCatalog {
             (&Joined::new(name, parts.collect::<Result<_>>()?)?, Vec::new());
         let (layout, overlaps) = joined.layout(format.has_sequences(), query)?;
         let coordinates = joined.coordinates(query.includes(name), &mut warnings)?;
-        let gaps: Option<Arc<[_]>> = (joined.time().filter(|_| !query.allows_time_gaps()))
-            .and_then(|time| {
-                let times = coordinates.get(time.coordinate)?.times()?;
-                Some(joined.file_gaps(time, times, query.allows_recurring_gaps()).into())
-            });
+        let gaps: Option<Arc<[_]>> = (!query.allows_time_gaps())
+            .then(|| joined.file_gaps(&coordinates, query.allows_recurring_gaps()).into());
         if query.includes(name) {
             joined.check_repeats(format, &overlaps, query).await?;
             for (coordinate, found) in coordinates {

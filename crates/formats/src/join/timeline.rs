@@ -1,15 +1,15 @@
 //! Ordering files that differ only in time (journals 105 and 1642).
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
-use gridshift_grid::{FileGap, Times};
+use gridshift_grid::{FileGap, Labels, RawTimes, Times};
 
 use super::{
     axes::{Joined, JoinedAxis},
-    file::Part,
+    file::{FileCoordinate, Part},
     periods::Periods,
 };
-use crate::{CatalogQuery, Result};
+use crate::{CatalogQuery, Result, cf::decode::has_duration_units};
 
 /// Consecutive time steps that two files have. Without dates, all of a variable's first axis.
 pub(super) struct Overlap<'a> {
@@ -94,15 +94,29 @@ impl<'a> Joined<'a> {
         Ok(Timeline { chains, steps, order })
     }
 
-    /// The steps that are missing between two files, given the joined variable's `times`.
+    /// The steps that are missing between two files, given the joined variable's `coordinates`. Beside
+    /// dates, a forecast's lead times and numbers that are called time have steps.
     pub(super) fn file_gaps(
         &self,
-        time: &JoinedAxis,
-        times: &Times,
+        coordinates: &BTreeMap<&str, Arc<FileCoordinate>>,
         may_recur: bool,
     ) -> Vec<FileGap> {
-        let (mut files, mut latest) = (BTreeMap::new(), 0);
-        for (part, places) in time.places.iter().enumerate() {
+        let of_axis = |axis: &JoinedAxis| {
+            let labels = coordinates.get(axis.coordinate)?;
+            Some(if axis.is_time {
+                self.gaps_along(axis, labels.times()?, may_recur)
+            } else {
+                self.gaps_along(axis, &undated_times(axis.dim, labels)?, may_recur)
+            })
+        };
+        self.axes.iter().filter_map(of_axis).flatten().collect()
+    }
+
+    fn gaps_along(&self, time: &JoinedAxis, times: &Times, may_recur: bool) -> Vec<FileGap> {
+        let mut in_order: Vec<_> = time.places.iter().enumerate().collect();
+        in_order.sort_by_key(|(_, places)| places.first());
+        let (mut files, mut latest) = (BTreeMap::new(), in_order[0].0);
+        for (part, places) in in_order {
             if time.places[latest].last() < places.first() {
                 files.insert(places[0], [latest, part]);
             }
@@ -116,6 +130,25 @@ impl<'a> Joined<'a> {
             format!("where {earlier} ends and {later} begins")
         })
     }
+}
+
+/// The `labels` of `dim` as times since the year 1, if they ascend, and are durations or are called time.
+fn undated_times(dim: &str, labels: &FileCoordinate) -> Option<Times> {
+    let attributes = &labels.coordinate.attributes;
+    let units = if has_duration_units(attributes) {
+        attributes["units"].as_str()?
+    } else {
+        dim.eq_ignore_ascii_case("time").then_some("seconds")?
+    };
+    let numbers = match &labels.labels()? {
+        Labels::Floats { values, .. } => values.clone(),
+        found @ Labels::Integers(all) => (0..found.count()).map(|at| all.get(at) as f64).collect(),
+        Labels::Text(_) | Labels::Times(_) => return None,
+    };
+    let units = format!("{units} since 0001-01-01");
+    let times = Times::decode(RawTimes::Floats(numbers), &units, "noleap").ok()?;
+    let instants = (0..times.count()).map(|at| times.nanos_since_1970(at));
+    instants.is_sorted_by(|earlier, later| earlier < later).then_some(times)
 }
 
 /// Notes a time step that two files have, each at its own index.

@@ -63,6 +63,7 @@ impl JoinedCatalog {
         extend(&mut all.dataset.labels, source, &added.dataset.labels);
         extend(&mut all.dataset.duration_units, source, &added.dataset.duration_units);
         extend(&mut all.dataset.file_gaps, source, &added.dataset.file_gaps);
+        extend(&mut all.dataset.lost_coordinates, source, &added.lost_coordinates());
         extend(&mut all.dataset.units, source, &added.dataset.units);
         extend(&mut all.variable_attributes, source, &added.variable_attributes);
         extend(&mut all.coordinates, source, &added.coordinates);
@@ -71,6 +72,7 @@ impl JoinedCatalog {
         } else {
             // These describe a source as a whole. A result has those of the job's own.
             all.attributes.clone_from(&added.attributes);
+            all.dataset.omitted.clone_from(&added.dataset.omitted);
             all.text_dims.clone_from(&added.text_dims);
             (all.left_out, all.places) = (added.left_out.clone(), added.places.clone());
         }

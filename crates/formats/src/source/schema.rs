@@ -7,7 +7,10 @@ use gridshift_grid::{Dataset, InvalidRequest, Labels, Variable};
 
 use crate::{
     CatalogQuery, Coordinate, Result,
-    cf::{decode::has_duration_units, units},
+    cf::{
+        decode::{coordinate_names, has_duration_units},
+        units,
+    },
 };
 
 /// Why a variable of text is left out.
@@ -75,6 +78,45 @@ impl SourceSchema {
     pub(crate) fn add_text(&mut self, name: &str, dims: Vec<String>) {
         self.left_out.insert(name.into(), HOLDS_TEXT.into());
         self.text_dims.insert(name.into(), dims);
+    }
+
+    /// Notes that a copy of all variables lacks the group `name`.
+    pub(crate) fn omit_group(&mut self, name: &str) {
+        self.dataset.omitted.insert(name.into(), "it is a group, and a source of its own");
+    }
+
+    /// Notes that a copy of all variables lacks those of the `coordinates` that label a dimension
+    /// which nothing else has.
+    pub(crate) fn omit_unused(&mut self, coordinates: &[(&String, &Coordinate)]) {
+        let (labels, others): (Vec<_>, Vec<_>) =
+            coordinates.iter().copied().partition(|(name, own)| own.dims == [name.as_str()]);
+        let of_variables = self.dataset.variables.values().map(|own| &own.dims);
+        let used: BTreeSet<_> =
+            of_variables.chain(others.iter().map(|(_, own)| &own.dims)).flatten().collect();
+        let named: BTreeSet<_> =
+            self.variable_attributes.values().flat_map(coordinate_names).collect();
+        for (name, _) in labels {
+            if !used.contains(name) && !named.contains(name.as_str()) {
+                self.dataset.omitted.insert(name.clone(), "no variable has this dimension");
+            }
+        }
+    }
+
+    /// See [`Dataset::lost_coordinates`].
+    pub(crate) fn lost_coordinates(&self) -> BTreeMap<String, Vec<String>> {
+        let lost_of = |(name, attributes): (&String, &Attributes)| {
+            let dims = self.dataset.variables.get(name)?.dims.iter().map(String::as_str);
+            let own: BTreeSet<_> = coordinate_names(attributes).chain(dims).collect();
+            let readable = own.iter().filter_map(|name| self.coordinates.get(*name));
+            let bounds = readable.flat_map(|found| coordinate_names(&found.attributes));
+            let warnings = own.iter().copied().chain(bounds).filter_map(|name| {
+                let reason = self.left_out.get(name)?;
+                Some(format!("the coordinate {name} is not carried over: {reason}"))
+            });
+            Some((name.clone(), warnings.collect()))
+        };
+        let all = self.variable_attributes.iter().filter(|_| !self.left_out.is_empty());
+        all.filter_map(lost_of).collect()
     }
 
     /// Refuses a `query` for all variables if its result would lack one that xarray's has.

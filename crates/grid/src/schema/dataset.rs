@@ -22,6 +22,10 @@ pub struct Dataset {
     /// The gaps in time between the files of each variable, unless the request allows those. The parts of a
     /// concatenated variable have all of its gaps.
     pub file_gaps: BTreeMap<String, Arc<[FileGap]>>,
+    /// For each variable, a warning about each of its coordinates that cannot be read.
+    pub lost_coordinates: BTreeMap<String, Vec<String>>,
+    /// The groups and coordinates of the job's own source that belong to no variable, each with the reason.
+    pub omitted: BTreeMap<String, &'static str>,
 }
 
 /// A variable whose elements are those of other variables, one after another.

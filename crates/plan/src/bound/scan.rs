@@ -54,6 +54,7 @@ pub(super) fn bind(
     };
     let bind_variable = |(name, variable): (&String, &Variable)| {
         let (node, derivation) = add_variable(graph, name, scan.absent_chunks)?;
+        graph.warnings.extend(dataset.lost_coordinates.get(name).into_iter().flatten().cloned());
         let (_, own_name) = split_qualified_name(name);
         let mut array = Array::new(own_name, node, schema_of(dataset, source, name)?, derivation);
         if is_scalar(variable) {
@@ -131,8 +132,9 @@ fn all_variables<'a>(
     let of_source = graph.dataset.variables.iter().filter(|(name, _)| !name.contains('/'));
     let (arrays, others): (Vec<_>, Vec<_>) =
         of_source.partition(|(_, variable)| is_array(variable));
-    let left_out = |(name, _)| format!("leaving out {name}: it is empty");
-    graph.warnings.extend(others.into_iter().map(left_out));
+    let empty = others.into_iter().map(|(name, _)| (name, &"it is empty"));
+    let left_out = |(name, reason)| format!("leaving out {name}: {reason}");
+    graph.warnings.extend(empty.chain(&graph.dataset.omitted).map(left_out));
     if arrays.is_empty() {
         let problem = "each variable of the source is empty";
         return Err(InvalidRequest::option(Flag::Var, problem, "name a group that has others"));

@@ -126,6 +126,9 @@ impl ZarrCatalog {
                 member => catalog.add(name, member?, query)?,
             }
         }
+        listing.groups.iter().for_each(|name| catalog.schema.omit_group(name));
+        let coordinates = catalog.schema.coordinates.clone();
+        catalog.schema.omit_unused(&coordinates.iter().collect::<Vec<_>>());
         let dims = catalog.schema.queried_dims(query);
         if let Some(fault) = dims.iter().find_map(|(dim, _)| faults.remove(dim)) {
             return Err(fault);

@@ -48,6 +48,8 @@ const ARRAY_FIELDS: [&str; 11] = [
 pub(crate) struct GroupListing {
     pub attributes: Attributes,
     pub arrays: BTreeMap<String, Result<ArrayDescription>>,
+    /// The folders that are no arrays, and are not hidden by their names.
+    pub groups: Vec<String>,
 }
 
 /// One array, in the same terms for both Zarr formats.
@@ -131,10 +133,14 @@ impl DocumentReader<'_> {
     async fn listing(&self, format: ZarrFormat) -> Result<Option<GroupListing>> {
         if let Some(array) = self.array(format, "").await? {
             let arrays = BTreeMap::from([(lone_name(self.location), Ok(array))]);
-            return Ok(Some(GroupListing { attributes: Attributes::new(), arrays }));
+            return Ok(Some(GroupListing {
+                attributes: Attributes::new(),
+                arrays,
+                groups: Vec::new(),
+            }));
         }
         let Some((attributes, copies)) = self.group(format).await? else { return Ok(None) };
-        Ok(Some(GroupListing { attributes, arrays: self.members(format, copies).await? }))
+        Ok(Some(self.members(format, attributes, copies).await?))
     }
 
     /// The group's attributes, and the consolidated metadata if its document has that too.
@@ -162,8 +168,9 @@ impl DocumentReader<'_> {
     async fn members(
         &self,
         format: ZarrFormat,
+        attributes: Attributes,
         mut copies: Option<Attributes>,
-    ) -> Result<BTreeMap<String, Result<ArrayDescription>>> {
+    ) -> Result<GroupListing> {
         let folders = if self.objects.can_list() {
             self.objects.list("", EntryKind::Folder).await?
         } else {
@@ -191,6 +198,10 @@ impl DocumentReader<'_> {
                 *member = Some(Err(SourceError::malformed(&object, problem)));
             }
         }
+        let others = members.iter().filter(|(_, array)| array.is_none());
+        let groups =
+            others.map(|(name, _)| name.clone()).filter(|name| !name.starts_with(['.', '_']));
+        let groups = groups.collect();
         // A dimension's coordinate may have lost its whole folder. Only a variable is removed so on
         // purpose (journal 806).
         for dim in dims {
@@ -221,7 +232,7 @@ impl DocumentReader<'_> {
                 lost.map(|key| Err(SourceError::malformed(&self.location.join(&key), problem)));
             Some((folder, lost.or(array)?))
         });
-        Ok(checked.collect())
+        Ok(GroupListing { attributes, arrays: checked.collect(), groups })
     }
 
     /// Like [`Self::array`], for a folder that a listing has shown. A gateway that restarts answers 404,

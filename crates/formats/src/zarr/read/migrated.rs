@@ -32,7 +32,8 @@ pub(super) fn reconcile(
         let original = arrays.remove(&name);
         arrays.insert(name, array.and_then(|array| choose(location, array, original)));
     }
-    Ok(GroupListing { attributes: new.attributes, arrays })
+    let groups = new.groups.into_iter().filter(|name| !arrays.contains_key(name)).collect();
+    Ok(GroupListing { attributes: new.attributes, arrays, groups })
 }
 
 /// The description by which the array that has these two is read.
@@ -99,6 +100,6 @@ fn diverged(address: Location, what: &str) -> crate::Error {
             "it has metadata of Zarr formats 2 and 3 with different {what}, so one was changed \
              after `zarr migrate v3`"
         ),
-        "Bring the outdated one up to date. If that is zarr.json, `zarr migrate v3 --overwrite` does.",
+        "Bring the outdated one up to date. If that is zarr.json, migrate the store again.",
     )
 }
