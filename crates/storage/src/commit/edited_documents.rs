@@ -72,6 +72,9 @@ impl Destination {
         let copies: &BTreeMap<_, _> = &copies.iter().map(|copy| (&copy.key, copy)).collect();
         let contents = self.contents_of_other(revision).await?.into_recorded();
         let written = &Documents::new(&contents, format);
+        // Under a longer shape, the old chunk of a coordinate would give its padding as labels.
+        let is_coordinate =
+            |key: &str| !matches!(written.expected(key), Some(Expected::Document { .. }));
         let publish = || async {
             let steps = each(&update.metadata, CONCURRENT_COMMIT_REQUESTS, |file| async move {
                 let key = self.final_key(&file.key)?;
@@ -86,7 +89,7 @@ impl Destination {
             });
             let (files, old): (Vec<_>, Vec<_>) = steps.await?.into_iter().flatten().unzip();
             let old = old.into_iter().flatten().collect();
-            self.publish_metadata(revision, &files, Replacing::Files(&old)).await
+            self.publish_in_steps(revision, &files, Replacing::Files(&old), is_coordinate).await
         };
         let mut outcome = publish().await;
         for _ in 1..MAX_MERGES {

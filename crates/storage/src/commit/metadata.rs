@@ -92,11 +92,23 @@ impl Destination {
         staged: &[Staged],
         replacing: Replacing<'_>,
     ) -> Result<()> {
+        self.publish_in_steps(revision, staged, replacing, |_| false).await
+    }
+
+    /// Like [`Self::publish_metadata`], but the objects whose keys `go_first` are moved before all others.
+    pub(super) async fn publish_in_steps(
+        &self,
+        revision: Revision,
+        staged: &[Staged],
+        replacing: Replacing<'_>,
+        go_first: impl Fn(&str) -> bool,
+    ) -> Result<()> {
         let Some((root, rest)) = staged.split_last() else { return Ok(()) };
+        let (first, rest): (Vec<_>, Vec<_>) = rest.iter().partition(|file| go_first(&file.key));
         let folder = layout::metadata_staging(revision);
         let mut left: BTreeSet<_> =
             staged.iter().map(|file| layout::staged(&folder, file)).collect();
-        for files in [rest.iter().collect(), vec![root]] {
+        for files in [first, rest, vec![root]].into_iter().filter(|files| !files.is_empty()) {
             let moving = self.move_into_place(
                 revision,
                 &folder,
