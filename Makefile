@@ -204,6 +204,7 @@ build-both: build $(RECENT)/.synced
 
 # A long run of the simulation. One seed alone replays, with its log: make simulate SEEDS=17
 # For users who read one source: make simulate SEEDS='7159 --draw=shared-source'
+# Every fault at every request that changes DEST: make simulate SEEDS=dest, or SEEDS='dest --help'
 SEEDS ?= 1000..100000
 simulate:
 	cargo run --locked --quiet -p gridshift-sim -- $(SEEDS)

@@ -25,7 +25,7 @@ TARGET = ROOT / "target"
 COPY = TARGET / "mutants"
 TIMES = TARGET / "times/mutants.tsv"
 # What a sweep prints for a seed that breaks a promise, or what a scenario's failure includes.
-BROKEN_PROMISE = re.compile(r"^seed \d+: \w+:.*|Violation \{ promise: .*")
+BROKEN_PROMISE = re.compile(r"^seed \d+: \w+:.*|^make simulate .*|Violation \{ promise: .*")
 # What a scenario's failure includes if a fault has cost more reads or time than it may.
 EXCEEDED_LIMIT = re.compile(r"^the run failed: .*")
 
@@ -402,7 +402,7 @@ MUTANTS = {
             (
                 "storage/src/commit/client/place.rs",
                 "let has_arrived =",
-                "OLD ON && version.is_some() ||",
+                "OLD ON && matches!(version, Ok(Some(_))) ||",
             )
         ],
     ),
@@ -433,6 +433,10 @@ MUTANTS = {
                 "if ON || stated == Some(checksum)",
             )
         ],
+    ),
+    "a-longer-shape-comes-before-its-labels": Mutant(
+        ("dest_sweep", "a_killed_update"),
+        [("storage/src/commit/metadata.rs", "go_first(&file.key)", "!ON && OLD")],
     ),
     "local-hit-is-damaged": Mutant(
         LOCAL_CACHE,

@@ -16,7 +16,8 @@
 //! `scenario/` is plain data: the cluster, its users and its faults. `world/` holds a run's random
 //! numbers, clock, tasks and active faults. `host/` has the simulated processes and the network,
 //! disks, source and bucket that they use. `checks/` judges the run. `dest_reuse/` is a smaller
-//! simulation, of deleting and overwriting.
+//! simulation, of deleting and overwriting. Its `sweep/` lets every request of every operation that
+//! changes DEST meet every fault: start at [`Subject::sweep`].
 //!
 //! **Invariant.** A run depends on its [`Scenario`] alone. So a failure replays:
 //! `make simulate SEEDS=17` prints what happened.
@@ -34,6 +35,9 @@ mod user;
 mod world;
 
 pub use checks::auditor::{Promise, Violation};
+pub use dest_reuse::sweep::{
+    BucketKind, Case, Cost, DestSweep, Extent, Failure, Layout, Operation, Subject,
+};
 pub use dest_reuse::{
     DestReuseReport, StallAnswer, edit_dest, rerun_during_stalled_deletion, restore_during_update,
     reuse_dest, reuse_dest_after_doubled_write, reuse_dest_during_stalls, reuse_stalling_dest,

@@ -1,22 +1,79 @@
-//! Runs a range of seeds, or replays one.
+//! Runs a range of seeds, or replays one. With `dest`, sweeps the operations that change DEST.
 
 use std::{ops::Range, process::ExitCode};
 
-use clap::{Parser, ValueEnum};
-use gridshift_sim::{EventPattern, Scenario, run, sweep};
+use clap::{Args, Parser, Subcommand, ValueEnum};
+use gridshift_sim::{Case, Cost, DestSweep, EventPattern, Extent, Scenario, Subject, run, sweep};
 
 /// Simulates whole clusters under faults, and checks every promise.
 #[derive(Parser)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
 struct Options {
+    #[command(subcommand)]
+    other: Option<Other>,
     /// FIRST..END, or one seed, whose scenario and log are then printed.
-    #[arg(value_parser = seeds)]
-    seeds: Range<u64>,
+    #[arg(value_parser = seeds, required = true)]
+    seeds: Option<Range<u64>>,
     /// Count the runs that have an event with this text in its debug form, such as `term: 2`.
     #[arg(long)]
     count: Vec<String>,
     /// Draw one kind of scenario instead of the usual ones.
     #[arg(long)]
     draw: Option<Draw>,
+}
+
+#[derive(Subcommand)]
+enum Other {
+    /// Kills, delays and repeats every request of every operation that changes DEST.
+    Dest(DestOptions),
+}
+
+#[derive(Args)]
+struct DestOptions {
+    /// Sweep only what has all of these words in its OPERATION/LAYOUT/BUCKET, such as `update s3`.
+    words: Vec<String>,
+    /// Only print what each operation costs without a fault.
+    #[arg(long)]
+    costs: bool,
+    /// Also let the command that follows each fault meet each fault.
+    #[arg(long)]
+    pairs: bool,
+    /// Run only one case in N.
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
+    one_in: u64,
+    /// Run one case, and print its commands and requests.
+    #[arg(long, value_name = "CASE", exclusive = true)]
+    replay: Option<Case>,
+}
+
+impl DestOptions {
+    /// Returns whether every promise was kept.
+    fn execute(self) -> bool {
+        if let Some(case) = self.replay {
+            let (log, violation) = case.replay();
+            println!("{log}");
+            return violation.inspect(|violation| println!("{violation}")).is_none();
+        }
+        let is_chosen = |subject: &Subject| {
+            self.words.iter().all(|word| subject.to_string().split('/').any(|own| own == word))
+        };
+        let (mut subjects, mut cases, mut failures) = (0, 0, 0);
+        println!("{:40} requests writes round-trips    cases forced  known broken", "");
+        for subject in Subject::all().filter(is_chosen) {
+            let Cost { requests, writes, round_trips } = subject.cost();
+            let extent =
+                Extent { one_in: self.one_in, has_pairs: self.pairs, delays_every_write: false };
+            let sweep = if self.costs { DestSweep::default() } else { subject.sweep(extent) };
+            let (run, forced, broken) = (sweep.cases, sweep.forced, sweep.failures.len());
+            println!(
+                "{subject:40} {requests:8} {writes:6} {round_trips:11} {run:8} {forced:6} {:6} {broken:6}",
+                sweep.known
+            );
+            (subjects, cases, failures) = (subjects + 1, cases + run, failures + broken);
+        }
+        println!("{failures} of {cases} cases of {subjects} subjects broke a promise");
+        failures == 0 && subjects > 0
+    }
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -63,7 +120,11 @@ fn seeds(text: &str) -> Result<Range<u64>, std::num::ParseIntError> {
 }
 
 fn main() -> ExitCode {
-    let Options { seeds, count, draw } = Options::parse();
+    let Options { other, seeds, count, draw } = Options::parse();
+    if let Some(Other::Dest(options)) = other {
+        return if options.execute() { ExitCode::SUCCESS } else { ExitCode::FAILURE };
+    }
+    let seeds = seeds.expect("they are required");
     let draw = match draw {
         None => Scenario::draw,
         Some(Draw::SharedSource) => Scenario::draw_with_shared_source,

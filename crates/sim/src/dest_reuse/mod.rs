@@ -9,6 +9,7 @@ mod checker;
 mod edits;
 mod repository;
 mod store;
+pub(crate) mod sweep;
 mod updates;
 mod uploads;
 

@@ -63,24 +63,29 @@ pub(super) struct Shared {
     /// One request in this many is held, as many are late, and as many repeated. `None` once faults
     /// have stopped.
     fault_odds: Mutex<Option<u64>>,
+    /// Whether requests take effect at once and meet no fault, because a wrapper decides about both.
+    is_immediate: bool,
 }
 
 impl LateStore {
     pub fn new(seed: u64, kind: StoreKind) -> Self {
-        let mut random = StdRng::seed_from_u64(seed);
-        let fault_odds = Mutex::new(Some(random.random_range(15..200)));
-        let (objects, write_times, checker, uploads) = Default::default();
+        Self(Arc::new(Shared::new(seed, kind)))
+    }
+
+    /// An empty bucket that answers at once, and has no faults of its own.
+    pub fn immediate(kind: StoreKind) -> Self {
+        Self(Arc::new(Shared { is_immediate: true, ..Shared::new(0, kind) }))
+    }
+
+    /// An [immediate](Self::immediate) bucket with the objects of this one, whose clock starts anew.
+    pub fn fork(&self) -> Self {
+        let (objects, write_times) =
+            (self.0.objects.fork(), self.0.write_times.lock().clone().into());
         Self(Arc::new(Shared {
-            kind,
             objects,
-            start: Instant::now(),
             write_times,
-            uploads,
-            repository_states: Mutex::default(),
-            planned_stall: Mutex::default(),
-            checker,
-            random: random.into(),
-            fault_odds,
+            is_immediate: true,
+            ..Shared::new(1, self.0.kind)
         }))
     }
 
@@ -149,6 +154,9 @@ impl LateStore {
         may_be_repeated: bool,
         effect: impl Fn(&Shared) -> Result<T> + Send + Sync + 'static,
     ) -> Result<T> {
+        if self.0.is_immediate {
+            return effect(&self.0);
+        }
         let fault = self.0.fault_odds.lock().map(|odds| self.draw(odds));
         let delay =
             |is_long| Duration::from_millis(self.draw(if is_long { MAX_DELAY_MS } else { 10 }));
@@ -179,6 +187,25 @@ pub(super) fn precondition(key: &Path) -> Error {
 }
 
 impl Shared {
+    fn new(seed: u64, kind: StoreKind) -> Self {
+        let mut random = StdRng::seed_from_u64(seed);
+        let fault_odds = Mutex::new(Some(random.random_range(15..200)));
+        let (objects, write_times, checker, uploads) = Default::default();
+        Self {
+            kind,
+            objects,
+            start: Instant::now(),
+            write_times,
+            uploads,
+            repository_states: Mutex::default(),
+            planned_stall: Mutex::default(),
+            checker,
+            random: random.into(),
+            fault_odds,
+            is_immediate: false,
+        }
+    }
+
     pub fn draw(&self, end: u64) -> u64 {
         self.random.lock().random_range(0..end)
     }

@@ -67,7 +67,7 @@ pub(crate) fn chunks(data: &InputData) -> impl Iterator<Item = (String, Bytes)> 
     })
 }
 
-fn array(data_type: &str, dims: &[&str], shape: &[u64], chunk: &[u64]) -> Value {
+pub(crate) fn array(data_type: &str, dims: &[&str], shape: &[u64], chunk: &[u64]) -> Value {
     json!({
         "zarr_format": 3,
         "node_type": "array",

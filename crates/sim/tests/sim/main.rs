@@ -2,6 +2,7 @@
 
 mod contained;
 mod dest_reuse;
+mod dest_sweep;
 mod formulas;
 mod local_cache;
 mod precompute;
