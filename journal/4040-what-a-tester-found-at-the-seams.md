@@ -28,6 +28,6 @@ The cost: a loop that overwrites corrected years one by one needs `series=`.
 
 Groups below the source, labels of a dimension that no variable has, and an unreadable auxiliary coordinate of Zarr are now named in a warning. A refusal would stop sound stores, since xarray's `drop_vars` leaves such labels behind, and no value is wrong without them. Any folder of a Zarr group that is no array counts as a group, which costs no request.
 
-**Left open.** A series' last file may end in a partial season or window, and a later period is added beside it. A missing year is not noticed along a dimension `year` of yearly statistics, which has the same form as two chosen years.
+**Left open.** A series' last file may end in a partial season or window, and a later period is added beside it. A missing year is not noticed along a dimension `year` of yearly statistics, which has the same form as two chosen years. Nor is a lead time that each of several GRIB forecasts lacks.
 
 **Test.** `test_seams.py`, `test_omissions.py` and `test_netcdf_series_sources.py` in `tests/formats`.

@@ -256,3 +256,13 @@ def test_equal_copies_may_exceed_what_one_plan_compares(tmp_path, cluster):
         data["time"] = xr.date_range("2000", periods=19)[number : number + 2]
         write_file(data, tmp_path / f"in/{number}.nc", compression="zstd")
     cluster.run(tmp_path / "in", tmp_path / "out", "--var=land", "--var=t", "--isel=time=0:1")
+
+
+@pytest.mark.xfail(strict=True, reason="the steps of GRIB are checked only for a single forecast")
+def test_a_step_that_every_forecast_lacks_is_noticed(tmp_path, cluster):
+    (folder := tmp_path / "in").mkdir()
+    for day in (1, 2):
+        for step in (0, 6, 18, 24, 30):
+            field = message(FIELD, dataDate=20200100 + day, step=step)
+            (folder / f"{day}_{step}.grib").write_bytes(field)
+    cluster.run(folder, tmp_path / "out", "--reduce=sum", "--over=step", status=2)
