@@ -32,6 +32,8 @@ My first version took them from the versions that the leader has listed anyway. 
 
 ## What it still misses
 
+Journal 3802 ends the last two.
+
 - These are totals. Values that fill old gaps can hide as many lost ones in a period that has also grown, or in a result without counts.
 - NaN that is stored, and that a formula turns into a number, is counted nowhere.
 - A sub-shuffle that has grown cannot be counted again if its tiles overlap, as under a window, or if a user's function has several arguments.

@@ -75,8 +75,8 @@ pub use repository::{Repository, RunSnapshot};
 pub use sink::{ResultSink, TileEncoder, request_hash, result_metadata};
 pub use source::{
     ArrayDescriptor, Attributes, Catalog, CatalogQuery, ChunkForm, Coordinate, CoordinateValues,
-    FetchMemory, FetchedChunk, ReadBuffers, ReadMemory, Source, SourceOpener, SourceSchema,
-    read_chunks,
+    FetchMemory, FetchedChunk, InputRead, ReadBuffers, ReadMemory, Source, SourceOpener,
+    SourceSchema, read_chunks,
 };
 pub use synthetic::{SynthOptions, Synthetic, write_synthetic};
 pub use zarr::write::{

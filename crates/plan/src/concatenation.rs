@@ -208,7 +208,7 @@ impl PipelineInput {
         [counts, bytes].map(|once| (total(once) as f64 * times).round() as u64).into()
     }
 
-    fn add_leaves<'a>(&'a self, leaves: &mut Vec<&'a Self>) {
+    pub(crate) fn add_leaves<'a>(&'a self, leaves: &mut Vec<&'a Self>) {
         leaves.extend(Some(self).filter(|_| self.parts().is_empty()));
         self.parts()
             .iter()

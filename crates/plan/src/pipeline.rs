@@ -15,7 +15,7 @@ use gridshift_reduce::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Concatenation, Fold, View,
+    Concatenation, Fold, SubShuffle, View,
     options::AbsentChunks,
     weighting::{SourceAxis, Weighting},
 };
@@ -233,10 +233,49 @@ impl Pipeline {
             unpack(encoding, &encoding.fill.to_le_bytes()[..width], Dtype::F64, &mut value);
             *absent_chunks == AbsentChunks::Fill && !f64::from_ne_bytes(value).is_nan()
         };
-        let makes_values = self.fold().is_some()
+        self.leaves().iter().any(is_number) || self.fills_absent_chunks() && self.may_hide_missing()
+    }
+
+    /// Whether the reader can make a value of a missing one, as a comparison or a daily maximum does.
+    pub fn may_hide_missing(&self) -> bool {
+        self.fold().is_some()
             || self.weighting().is_some()
-            || self.map().iter().any(Expr::may_hide_missing);
-        self.leaves().iter().any(is_number) || self.fills_absent_chunks() && makes_values
+            || self.map().iter().any(Expr::may_hide_missing)
+    }
+
+    /// The numbers of the inputs from the source whose missing values readers count before the map. There are
+    /// none if the valid elements after the map show those (journal 3802).
+    pub fn counted_inputs(&self) -> Vec<usize> {
+        let is_hidden = self.may_hide_missing()
+            || matches!(self.reader, Reader::Joined { .. })
+            || self.program.function.is_some() && self.map().len() > 1;
+        let of_map = self.inputs().len() - self.weighting().map_or(0, Weighting::arrays);
+        let is_counted = |&number: &usize| {
+            let mut leaves = Vec::new();
+            self.inputs()[number].add_leaves(&mut leaves);
+            leaves.iter().any(|leaf| matches!(leaf.origin, Origin::Source { .. }))
+        };
+        (0..if is_hidden { of_map } else { 0 }).filter(is_counted).collect()
+    }
+
+    /// Whether the readers of `sub_shuffle` count missing values, since its tiles' counts do not show those.
+    pub fn counts_stored_values(&self, sub_shuffle: &SubShuffle) -> bool {
+        let has_overlaps = sub_shuffle.elements() > sub_shuffle.region().elements();
+        !self.counted_inputs().is_empty()
+            || has_overlaps && !matches!(self.reader, Reader::Joined { .. })
+    }
+
+    /// The number of values that such readers look at for the stage's `region`.
+    pub fn stored_values(&self, region: &Region) -> u64 {
+        match self.counted_inputs().len() {
+            0 => region.elements().saturating_mul(self.program.arguments() as u64),
+            inputs => self.mapped_region(region).elements().saturating_mul(inputs as u64),
+        }
+    }
+
+    /// The elements of the map that the stage's `region` is made from, before a fold or sparse weights.
+    pub fn mapped_region(&self, region: &Region) -> Region {
+        if self.fold().is_some() { self.source_region(region) } else { self.map_region(region) }
     }
 
     /// All of its reader that decides which stored bytes lie behind an input chunk. That leaves out

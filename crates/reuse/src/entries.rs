@@ -6,7 +6,8 @@ use futures::{StreamExt, TryStreamExt, future::OptionFuture, stream};
 use gridshift_plan::SubShuffle;
 use gridshift_shuffle::{Inputs, Outcome, Reuse, Task};
 use gridshift_storage::{
-    Cache, CacheEntry, CacheKey, Manifest, RecentSince, Version, VersionDigest,
+    Cache, CacheEntry, CacheKey, Counts, Manifest, RecentSince, StoredCounts, Version,
+    VersionDigest,
 };
 
 use crate::{
@@ -78,6 +79,17 @@ impl CachedEntries {
                 derivation.sources.iter().map(|source| &source.entry).collect()
             }
         }
+    }
+
+    /// What the entries tell of the stored values of `task`, which has these `counts`. They do not tell in which
+    /// part of a containing result a value is missing.
+    pub fn stored_counts(&self, task: &Task, counts: Counts) -> Option<StoredCounts> {
+        if let Self::Same(entry) = self {
+            return entry.stored;
+        }
+        let lacks_none = |entry: &&CacheEntry| entry.stored.is_some_and(|own| own.missing == 0);
+        (!task.counts_stored_values() || self.entries().iter().all(lacks_none))
+            .then(|| task.stored_counts(counts, 0))
     }
 
     /// The job that computed the first of the results.

@@ -90,6 +90,7 @@ impl CacheRestore<'_> {
             hashed_with,
             may_have_filled: attempt.task.pipeline.fills_absent_chunks(),
             absent_elements: None,
+            stored: entries.stored_counts(&attempt.task, counts),
             recipe: attempt.task.manifest_recipe(),
             kept_from: None,
             files,

@@ -9,13 +9,9 @@
 //! other input has a new version, those chunks are read again and the sums are compared. A leader
 //! does the same before it commits, if the append comes while its sub-shuffle runs (journal 933).
 
-use std::ops::{Add, Range};
+use std::ops::Add;
 
 use bytemuck::{Pod, Zeroable};
-use gridshift_grid::{
-    Region,
-    index::{length, product, unravel},
-};
 use gridshift_storage::Version;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
@@ -69,22 +65,9 @@ pub(crate) fn element_hash(task: &Task, number: u32, decoded: &[u8]) -> u64 {
     let used = stored.intersect(&selected).unwrap_or_else(|| stored.clone());
     let mut hash = Xxh3::with_seed(number.into());
     for argument in decoded.chunks(stored.elements() as usize * width).take(arguments) {
-        for run in runs_of(&stored, &used) {
+        for run in stored.runs_of(&used) {
             hash.update(&argument[run.start * width..run.end * width]);
         }
     }
     hash.digest()
-}
-
-/// The numbers that the `used` elements have among the `stored` ones, in consecutive runs.
-pub(crate) fn runs_of(stored: &Region, used: &Region) -> impl Iterator<Item = Range<usize>> {
-    // From the last axis that is cut, the used elements are consecutive.
-    let cut = (0..used.0.len()).rfind(|&axis| used.0[axis] != stored.0[axis]).unwrap_or(0);
-    let (len, runs) = (product(used.0[cut..].iter().map(length)), used.0[..cut].iter().map(length));
-    (0..product(runs.clone())).map(move |run| {
-        let steps = unravel(run, runs.clone()).into_iter().chain(std::iter::repeat(0));
-        let start = (stored.0.iter().zip(&used.0).zip(steps))
-            .fold(0, |at, ((all, used), step)| at * length(all) + used.start - all.start + step);
-        start as usize..(start + len) as usize
-    })
 }

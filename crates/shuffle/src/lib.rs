@@ -61,6 +61,7 @@ mod receipts;
 mod recipe;
 mod result_cache;
 mod shard_buffers;
+mod stored_values;
 mod task_plan;
 mod version_hash;
 mod wire;

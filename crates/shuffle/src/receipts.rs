@@ -35,12 +35,15 @@ pub(crate) struct ReadSummary {
     /// twice, or comes from another version of its input.
     pub version_hashes: u64,
     pub partly_filled: PartlyFilledHashes,
+    /// The [missing values](crate::stored_values) of the inputs whose first tile this is.
+    pub missing: u64,
 }
 
 impl AddAssign for ReadSummary {
     fn add_assign(&mut self, other: Self) {
         self.elements += other.elements;
         self.valid += other.valid;
+        self.missing += other.missing;
         self.version_hashes = self.version_hashes.wrapping_add(other.version_hashes);
         self.partly_filled = self.partly_filled + other.partly_filled;
     }
@@ -85,6 +88,7 @@ pub(crate) enum Unsealed {
 #[derive(Debug)]
 pub(crate) struct Sealed {
     counts: Counts,
+    missing: u64,
     valid_by_period: Vec<u64>,
     files: Vec<Staged>,
 }
@@ -96,6 +100,7 @@ pub(crate) fn seal(
     versions: &[Version],
 ) -> Result<Sealed, Unsealed> {
     let (mut counts, mut valid_by_period, mut files) = (Counts::default(), Vec::new(), Vec::new());
+    let missing = receipts.iter().map(|receipt| receipt.read.missing).sum();
     let mut receipts = receipts.into_iter();
     let mut version_hashes = PerInputBox::default();
     for shard in 0..sub_shuffle.shards() {
@@ -135,7 +140,7 @@ pub(crate) fn seal(
     if let Some(extra) = receipts.next() {
         return Err(Unsealed::Receipts(extra.shard));
     }
-    Ok(Sealed { counts, valid_by_period, files })
+    Ok(Sealed { counts, missing, valid_by_period, files })
 }
 
 impl Sealed {
@@ -146,7 +151,7 @@ impl Sealed {
         write_id: u64,
         costs: Costs,
     ) -> Manifest {
-        let Self { counts, valid_by_period, files } = self;
+        let Self { counts, missing, valid_by_period, files } = self;
         let SubShuffle { index, label, .. } = &attempt.task.sub_shuffle;
         let (sub_shuffle, label) = (*index, label.clone());
         Manifest {
@@ -162,6 +167,7 @@ impl Sealed {
             hashed_with: Vec::new(),
             may_have_filled: attempt.task.pipeline.fills_absent_chunks(),
             absent_elements: None,
+            stored: Some(attempt.task.stored_counts(counts, missing)),
             recipe: attempt.task.manifest_recipe(),
             kept_from: None,
             files,

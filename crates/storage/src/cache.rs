@@ -33,8 +33,8 @@ use tokio::time::{Instant, sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
-    BLOCK_BYTES, Counts, Manifest, Purpose, Version, VersionDigest, commit::records::envelope,
-    disk_bytes, error::StoreErrorKind, fs::NoSync,
+    BLOCK_BYTES, Counts, Manifest, Purpose, StoredCounts, Version, VersionDigest,
+    commit::records::envelope, disk_bytes, error::StoreErrorKind, fs::NoSync,
 };
 
 /// How long a write to the result cache may take, apart from its transfer. It is short, because it
@@ -109,6 +109,9 @@ pub struct CacheEntry {
     pub job: u64,
     /// The result's element counts.
     pub counts: Counts,
+    /// See [`Manifest::stored`].
+    #[serde(default)]
+    pub stored: Option<StoredCounts>,
     /// The number of valid input elements in each period.
     pub valid_by_period: Vec<u64>,
     /// The length and the checksum of each file, in the manifest's order.
@@ -154,7 +157,7 @@ impl Cache {
     /// Writes the entry that makes the files under `key` usable, and returns the space that it, the files
     /// and their folder take. `manifest` must be the leader's own, because one read from DEST could be forged.
     pub async fn put_entry(&self, key: CacheKey, manifest: &Manifest) -> Option<u64> {
-        let Manifest { job, counts, valid_by_period, versions, files, .. } = manifest;
+        let Manifest { job, counts, stored, valid_by_period, versions, files, .. } = manifest;
         let files: Vec<_> = files.iter().map(|file| (file.len, file.checksum)).collect();
         let file_bytes: u64 = files.iter().map(|&(len, _)| disk_bytes(len)).sum();
         let entry = CacheEntry {
@@ -162,6 +165,7 @@ impl Cache {
             versions: *versions,
             job: *job,
             counts: *counts,
+            stored: *stored,
             valid_by_period: valid_by_period.clone(),
             files,
         };

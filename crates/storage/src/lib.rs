@@ -45,8 +45,8 @@ pub use commit::{
     ANSWERS_VERSION, BOOKKEEPING, CheckpointFolder, CheckpointListing, Claim, Committed, Costs,
     Counts, Deletion, Destination, Earlier, EarlierSlots, INTERMEDIATES, KeptFrom, Manifest,
     ManifestLimits, ManifestSummary, MetadataFormat, Problem, ProblemKind, RESULT_FORMAT,
-    RecordBudget, ResultFile, ResultMetadata, Slot, Staged, SubShuffleReport, UnfinishedUpdate,
-    VerifyReport, WriteMode, is_bookkeeping,
+    RecordBudget, ResultFile, ResultMetadata, Slot, Staged, StoredCounts, SubShuffleReport,
+    UnfinishedUpdate, VerifyReport, WriteMode, is_bookkeeping,
 };
 pub use commit::{
     ChunkFile, DisplacedHead, EditBase, Head, InputCounts, Patch, ReplacedFile, Replacement,

@@ -5,16 +5,16 @@ use std::{io, path::Path, sync::Arc};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use gridshift_formats::{ReadBuffers, Source, SourceArray, SourceOpener};
-use gridshift_grid::Input;
+use gridshift_formats::{InputRead, ReadBuffers, Source, SourceArray, SourceOpener};
+use gridshift_grid::{Input, Region};
 use gridshift_local_cache::add_caches_under;
 use gridshift_plan::AbsentChunks;
 use gridshift_runtime::{
     Host, ProcessLimits, ScratchDir, SpillFile, Stream, compute_pool, subprocess,
 };
 use gridshift_storage::{
-    CacheRank, Location, OsStores, Purpose, RecentSince, ResultCacheFolder, StoreProvider, Version,
-    Volume, WithRecentFiles, check_nfs_options,
+    CacheRank, Location, OsStores, Purpose, RecentSince, ResultCacheFolder, StoreProvider, Volume,
+    WithRecentFiles, check_nfs_options,
 };
 use tokio::{net::TcpStream, runtime::Handle};
 
@@ -201,7 +201,8 @@ impl SourceOpener for OsHost {
         encode_task: &dyn Fn() -> Vec<u8>,
         inputs: &[Input],
         buffers: ReadBuffers,
-    ) -> gridshift_formats::Result<Vec<Version>> {
-        crate::subprocess::read_in_child(source, &encode_task(), inputs, buffers)
+        counted: Option<&Region>,
+    ) -> gridshift_formats::Result<Vec<InputRead>> {
+        crate::subprocess::read_in_child(source, &encode_task(), inputs, buffers, counted)
     }
 }

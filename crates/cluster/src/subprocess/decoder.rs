@@ -21,12 +21,12 @@ use std::{
 };
 
 use gridshift_failure::{Failure, FailureKind};
-use gridshift_formats::{ChildError, Error, FetchedChunk, ReadBuffers, Source};
+use gridshift_formats::{ChildError, Error, FetchedChunk, InputRead, ReadBuffers, Source};
 use gridshift_grid::{Input, Region};
 use gridshift_runtime::subprocess;
 use gridshift_shuffle::Task;
 use gridshift_storage::{
-    OsStores, RecentSince, StoreWatch, Version, WatchedRequest, WithRecentFiles, panics,
+    OsStores, RecentSince, StoreWatch, WatchedRequest, WithRecentFiles, panics,
 };
 use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, setrlimit};
@@ -47,6 +47,7 @@ const SILENCE_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 struct Request {
     input: Input,
     wanted: Option<Region>,
+    counted: Option<Region>,
     fetched: Option<FetchedChunk>,
     /// The lengths of the buffers for the elements, the stored bytes and scratch.
     lengths: [usize; 3],
@@ -55,7 +56,7 @@ struct Request {
 #[derive(Serialize, Deserialize)]
 enum Reply {
     /// The buffers of the input's elements and of its stored bytes follow.
-    Decoded(Version),
+    Decoded(InputRead),
     Failed(ChildError),
     /// The child is still at work, and gets no answer for this object, if any.
     Awaiting(Option<String>),
@@ -67,7 +68,8 @@ pub(crate) fn read_in_child(
     task: &[u8],
     inputs: &[Input],
     buffers: ReadBuffers,
-) -> Result<Vec<Version>, Error> {
+    counted: Option<&Region>,
+) -> Result<Vec<InputRead>, Error> {
     let ReadBuffers { into, stride, wanted, fetched, stored, stored_stride, scratch } = buffers;
     let mut child = start(task).map_err(|cause| interrupted(&cause))?;
     release_pages(scratch);
@@ -76,7 +78,8 @@ pub(crate) fn read_in_child(
         let stored = fetched.map(|_| &mut stored[at * stored_stride..][..stored_stride]);
         let stored = stored.unwrap_or_default();
         let lengths = [into.len(), stored.len(), scratch.len()];
-        let request = Request { input: input.clone(), wanted: wanted.cloned(), fetched, lengths };
+        let (wanted, counted) = (wanted.cloned(), counted.cloned());
+        let request = Request { input: input.clone(), wanted, counted, fetched, lengths };
         let outcome = ask(&mut child, &request, stored, into).unwrap_or_else(|_| {
             child.kill().ok();
             let status = child.wait().map_err(|cause| interrupted(&cause))?;
@@ -87,9 +90,9 @@ pub(crate) fn read_in_child(
         });
         Ok(outcome?)
     };
-    let versions = inputs.iter().zip(into.chunks_mut(stride)).enumerate().map(read).collect();
+    let reads = inputs.iter().zip(into.chunks_mut(stride)).enumerate().map(read).collect();
     child.kill().and_then(|()| child.wait()).ok();
-    versions
+    reads
 }
 
 fn start(task: &[u8]) -> io::Result<Child> {
@@ -115,7 +118,7 @@ fn ask(
     request: &Request,
     stored: &mut [u8],
     into: &mut [u8],
-) -> io::Result<Result<Version, ChildError>> {
+) -> io::Result<Result<InputRead, ChildError>> {
     let (to_child, from_child) =
         child.stdin.as_mut().zip(child.stdout.as_mut()).expect("they were piped");
     send(to_child, request)?;
@@ -132,10 +135,10 @@ fn ask(
                 if let Some(request) = awaited.take() {
                     request.end(true);
                 }
-                if let Reply::Decoded(version) = answered {
+                if let Reply::Decoded(read) = answered {
                     from_child.read_exact(into)?;
                     from_child.read_exact(stored)?;
-                    return Ok(Ok(version));
+                    return Ok(Ok(read));
                 }
             }
         }
@@ -181,18 +184,23 @@ pub(super) fn serve() -> io::Result<()> {
         }
         let [into, stored, scratch] = &mut buffers;
         from_node.read_exact(fetched_bytes(&request, stored, into))?;
-        let Request { input, wanted, fetched, lengths: [stride, stored_stride, _] } = request;
+        let Request { input, wanted, counted, fetched, lengths: [stride, stored_stride, _] } =
+            request;
         let (wanted, fetched) = (wanted.as_ref(), fetched.as_slice());
         let buffers = ReadBuffers { into, stride, wanted, fetched, stored, stored_stride, scratch };
-        let read = || panics::catch(|| source.read(std::slice::from_ref(&input), buffers));
+        let read = || {
+            panics::catch(|| {
+                source.read_and_count(std::slice::from_ref(&input), buffers, counted.as_ref())
+            })
+        };
         let outcome =
             StoreWatch::over_blocking(Some(watch.clone()), read).unwrap_or_else(|panic| {
                 Err(panic.into_error(format!("reading input chunk {}", source.name(&input))).into())
             });
         let to_node = &mut *to_node.lock();
         match outcome {
-            Ok(versions) => {
-                send(to_node, &Reply::Decoded(versions[0]))?;
+            Ok(reads) => {
+                send(to_node, &Reply::Decoded(reads[0]))?;
                 hand_over(to_node, into)?;
                 // The local cache takes what a read leaves there.
                 hand_over(to_node, stored)?;

@@ -25,7 +25,7 @@ use gridshift_grid::{
 use gridshift_plan::{
     Boxes, ChunkedRegion, ConcatenatedPart, Fold, Pipeline, SubShuffle, Weighting,
 };
-use gridshift_reduce::{Evaluator, Expr, Registers, Store};
+use gridshift_reduce::{Evaluator, Expr, MissingCounter, Registers, Store};
 use gridshift_storage::{FetchLimits, Location, Version};
 
 use self::{
@@ -33,7 +33,7 @@ use self::{
     stored::{PackedChunks, combined},
     weighted::WeightedMap,
 };
-use crate::{FetchMemory, FetchedChunk, ReadBuffers, ReadMemory, Result, Source};
+use crate::{FetchMemory, FetchedChunk, InputRead, ReadBuffers, ReadMemory, Result, Source};
 
 /// A step is evaluated in slices of about this many elements, so that what a held operand repeats for
 /// one slice stays in the cache (journal 162).
@@ -49,6 +49,8 @@ pub struct MappedSource {
     /// With a fold, the expression of the extremes that it has taken.
     then: Option<Evaluator>,
     weighted: Option<WeightedMap>,
+    /// The operands whose missing values are counted, by their numbers.
+    counters: Vec<(usize, MissingCounter)>,
     boxes: Boxes,
 }
 
@@ -58,6 +60,8 @@ struct Work<'a> {
     registers: Registers,
     /// The `float64` extremes of a fold, or the room in which weights are applied.
     extremes: &'a mut [u8],
+    /// The elements of the map among which missing values are counted, if they are.
+    counted: Option<&'a Region>,
 }
 
 impl MappedSource {
@@ -84,7 +88,10 @@ impl MappedSource {
             .transpose()?;
         let (operands, results, then) =
             (operands.collect(), pipeline.map().len(), then.transpose()?);
-        Ok(Self { operands, evaluator, results, then, weighted, boxes })
+        let counter =
+            |number: usize| (number, MissingCounter::new(&pipeline.inputs()[number].encoding));
+        let counters = pipeline.counted_inputs().into_iter().map(counter).collect();
+        Ok(Self { operands, evaluator, results, then, weighted, counters, boxes })
     }
 
     /// A source of these `chunks` of one `part` of a concatenation that has this `encoding`.
@@ -101,7 +108,15 @@ impl MappedSource {
         let operands = inputs
             .map(|(number, (input, source))| Operand::new(number, input, source, &boxes, false));
         let (operands, results) = (operands.collect(), part.map.iter().len());
-        Ok(Self { operands, evaluator, results, then: None, weighted: None, boxes })
+        Ok(Self {
+            operands,
+            evaluator,
+            results,
+            then: None,
+            weighted: None,
+            counters: Vec::new(),
+            boxes,
+        })
     }
 
     /// The part of a read's heap that stays allocated between reads.
@@ -114,15 +129,22 @@ impl MappedSource {
             + self.weighted.as_ref().map_or(0, WeightedMap::scratch_bytes)
     }
 
-    /// Computes the elements of the box `input`, and returns its version.
+    /// Computes the elements of the box `input`.
     fn read_box(
         &self,
         input: &Input,
         packed: PackedChunks,
         work: &mut Work,
         into: &mut [u8],
-    ) -> Result<Version> {
-        let Work { operands: workspaces, registers, extremes } = work;
+    ) -> Result<InputRead> {
+        let Work { operands: workspaces, registers, extremes, counted } = work;
+        let mut missing = 0;
+        let mut count = |operand: usize, region: &Region, elements: &[u8]| {
+            let counter = self.counters.iter().find(|(number, _)| *number == operand);
+            if let Some(((_, counter), counted)) = counter.zip(*counted) {
+                missing += counter.count(elements, region, counted);
+            }
+        };
         let mut reads: Vec<_> = packed.into_iter().map(|stored| (stored, Vec::new())).collect();
         let (len, operands) = (input.region.elements() as usize, &self.operands);
         if self.boxes.is_joined || self.results == 0 {
@@ -131,6 +153,7 @@ impl MappedSource {
             {
                 for step in self.boxes.steps(input, operand.number) {
                     operand.copy(&step, stored.as_mut(), workspace, versions, into)?;
+                    count(operand.number, &step, into);
                 }
             }
         } else if let Some(weighted) = &self.weighted {
@@ -146,7 +169,7 @@ impl MappedSource {
                 }
             }
             let map = (&self.evaluator, &mut *registers);
-            weighted.read(&input.region, map, (&mut opened, &arrays), extremes, into)?;
+            weighted.read(&input.region, map, (&mut opened, &arrays), extremes, into, count)?;
         } else {
             extremes.as_chunks_mut().0.fill(f64::NAN.to_ne_bytes());
             for step in self.boxes.steps(input, 0) {
@@ -158,6 +181,9 @@ impl MappedSource {
                 for slice in slices(&step) {
                     let elements = opened.iter_mut().map(|operand| operand.slice(&slice, start));
                     let elements = elements.collect::<Result<Vec<_>>>()?;
+                    for (operand, own) in elements.iter().enumerate() {
+                        count(operand, &slice, own);
+                    }
                     let slice_len = slice.elements() as usize;
                     if let Some(fold) = &self.boxes.fold {
                         self.fold_step(fold, &slice, input, &elements, registers, extremes)?;
@@ -176,9 +202,10 @@ impl MappedSource {
         if let Some(then) = &self.then {
             then.run(&mut then.registers(), len, &[extremes], &mut [into], Store::Replace)?;
         }
-        Ok(combined(operands.iter().zip(reads).map(|(operand, (_, of_chunks))| {
+        let version = combined(operands.iter().zip(reads).map(|(operand, (_, of_chunks))| {
             operand.held_version().unwrap_or_else(|| combined(of_chunks))
-        })))
+        }));
+        Ok(InputRead { version, missing })
     }
 
     /// Takes the map of the `elements` of one `step` into the `extremes` of the box `input`.
@@ -251,7 +278,7 @@ impl Source for MappedSource {
                     .map(Evaluator::register_bytes)
                     .sum::<u64>()
                 + self.weighted.as_ref().map_or(0, WeightedMap::heap_bytes)
-                + (inputs * size_of::<Version>()) as u64,
+                + (inputs * size_of::<InputRead>()) as u64,
         }
     }
 
@@ -274,11 +301,21 @@ impl Source for MappedSource {
     }
 
     fn read(&self, inputs: &[Input], buffers: ReadBuffers) -> Result<Vec<Version>> {
+        Ok(self.read_and_count(inputs, buffers, None)?.iter().map(|read| read.version).collect())
+    }
+
+    fn read_and_count(
+        &self,
+        inputs: &[Input],
+        buffers: ReadBuffers,
+        counted: Option<&Region>,
+    ) -> Result<Vec<InputRead>> {
         let ReadBuffers { into, stride, fetched, stored, stored_stride, mut scratch, .. } = buffers;
         let mut work = Work {
             operands: self.operands.iter().map(|operand| operand.workspace(&mut scratch)).collect(),
             registers: self.evaluator.registers(),
             extremes: &mut scratch[..self.extremes_bytes() as usize],
+            counted,
         };
         let read = |(index, input): (usize, &Input)| {
             let packed = fetched

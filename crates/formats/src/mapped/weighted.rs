@@ -74,6 +74,7 @@ impl WeightedMap {
     }
 
     /// Computes the box `region` from the `operands` of the `map`, and the `arrays` of the matrices.
+    /// `inspect` is given each operand's number, with a region of the map and its elements there.
     pub fn read(
         &self,
         region: &Region,
@@ -81,6 +82,7 @@ impl WeightedMap {
         (operands, arrays): (&mut [OpenStep], &[&[u8]]),
         scratch: &mut [u8],
         into: &mut [u8],
+        mut inspect: impl FnMut(usize, &Region, &[u8]),
     ) -> Result<()> {
         let matrices: Vec<_> =
             arrays.as_chunks().0.iter().map(|&csr| SparseMatrix::new(csr)).collect();
@@ -92,6 +94,7 @@ impl WeightedMap {
             let step = self.weighting.map_region(&slice);
             let stored = operands.iter_mut().map(|operand| operand.slice(&step, read));
             let (stored, len) = (stored.collect::<Result<Vec<_>>>()?, step.elements() as usize);
+            stored.iter().enumerate().for_each(|(operand, own)| inspect(operand, &step, own));
             let elements = if self.is_stored {
                 stored[0]
             } else {

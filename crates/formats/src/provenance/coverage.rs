@@ -100,13 +100,13 @@ impl Coverage {
         Ok(coverage)
     }
 
-    /// The last date on each axis of dates. `None` if the `next` coverage differs in more than its dates, or
-    /// begins earlier.
-    pub fn ends_before(&self, next: &Self) -> Option<Vec<f64>> {
+    /// The first and the last date on each axis of dates. The first is minus infinity unless the `next` coverage
+    /// begins earlier. `None` if that differs in more than its dates.
+    pub fn spans_within(&self, next: &Self) -> Option<Vec<[f64; 2]>> {
         if self.variables.len() != next.variables.len() {
             return None;
         }
-        let mut ends = Vec::new();
+        let mut spans = Vec::new();
         for (old, new) in self.variables.iter().zip(&next.variables) {
             if old.name != new.name || old.axes.len() != new.axes.len() {
                 return None;
@@ -115,14 +115,16 @@ impl Coverage {
                 let (old, new) = (self.axes.get(old)?, next.axes.get(new)?);
                 let span = |axis: &CoveredAxis| axis.labels.first()?.span();
                 match span(old).zip(span(new)) {
-                    Some(([first, last], [now, _])) if now >= first => ends.push(last),
+                    Some(([first, last], [now, _])) => {
+                        spans.push([if now < first { first } else { f64::NEG_INFINITY }, last]);
+                    }
                     None if old.labels == new.labels
                         && (old.hull == new.hull || !old.labels.is_empty()) => {}
                     _ => return None,
                 }
             }
         }
-        Some(ends)
+        Some(spans)
     }
 
     /// Returns the number of the axis on which these `coordinates` identify the elements that are `read`.

@@ -88,16 +88,16 @@ impl Provenance {
     }
 }
 
-/// See [`EarlierInputs::ends`], for a result with the `old` provenance and its update with the `new` one.
-fn earlier_ends(old: Option<Provenance>, new: Option<Provenance>) -> Option<Vec<f64>> {
+/// See [`EarlierInputs::spans`], for a result with the `old` provenance and its update with the `new` one.
+fn earlier_spans(old: Option<Provenance>, new: Option<Provenance>) -> Option<Vec<[f64; 2]>> {
     let Provenance { coverage, first_coverage, .. } = old?;
-    let mut ends = match coverage {
-        Some(coverage) => coverage.ends_before(&new?.coverage?)?,
-        None => first_coverage?.ends(),
+    let mut spans = match coverage {
+        Some(coverage) => coverage.spans_within(&new?.coverage?)?,
+        None => first_coverage?.ends().into_iter().map(|end| [f64::NEG_INFINITY, end]).collect(),
     };
-    ends.sort_by(|one, other| other.total_cmp(one));
-    ends.dedup();
-    Some(ends)
+    spans.sort_by(|one, other| other[1].total_cmp(&one[1]));
+    spans.dedup();
+    Some(spans)
 }
 
 /// Adds the attributes that users have set in `base` to `metadata`. Describes one that would be lost.

@@ -47,6 +47,15 @@ impl ReadMemory {
     }
 }
 
+/// What [`Source::read_and_count`] found of one input.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct InputRead {
+    /// The version that was read.
+    pub version: Version,
+    /// The number of missing values that were counted.
+    pub missing: u64,
+}
+
 /// What [`Source::fetch`] found of one input.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct FetchedChunk {

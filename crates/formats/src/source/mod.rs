@@ -27,7 +27,9 @@ use gridshift_grid::{Input, Region};
 use gridshift_storage::{FetchLimits, Location, Version};
 
 pub use self::{
-    buffers::{ChunkForm, FetchMemory, FetchedChunk, ReadBuffers, ReadMemory, read_chunks},
+    buffers::{
+        ChunkForm, FetchMemory, FetchedChunk, InputRead, ReadBuffers, ReadMemory, read_chunks,
+    },
     catalog::Catalog,
     coordinate::{Coordinate, CoordinateValues},
     descriptor::ArrayDescriptor,
@@ -130,6 +132,18 @@ pub trait Source: Send + Sync {
     /// Decodes `inputs`, after reading them unless they were fetched, and returns the version that
     /// was read of each. Blocks, and computes only on the calling thread.
     fn read(&self, inputs: &[Input], buffers: ReadBuffers) -> Result<Vec<Version>>;
+
+    /// Like [`read`](Self::read). A source that evaluates a formula also counts the missing values of its
+    /// [operands](gridshift_plan::Pipeline::counted_inputs), among the elements of the map in `counted`.
+    fn read_and_count(
+        &self,
+        inputs: &[Input],
+        buffers: ReadBuffers,
+        _counted: Option<&Region>,
+    ) -> Result<Vec<InputRead>> {
+        let versions = self.read(inputs, buffers)?.into_iter();
+        Ok(versions.map(|version| InputRead { version, missing: 0 }).collect())
+    }
 
     /// The number and the decoded size of the stored chunks behind `input`, unless it is one itself.
     fn stored_size(&self, _input: &Input) -> Option<(u64, u64)> {

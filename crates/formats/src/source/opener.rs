@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use gridshift_grid::Input;
+use gridshift_grid::{Input, Region};
 use gridshift_plan::AbsentChunks;
-use gridshift_storage::{RecentSince, Version};
+use gridshift_storage::RecentSince;
 
-use crate::{ReadBuffers, Result, Source, SourceArray};
+use crate::{InputRead, ReadBuffers, Result, Source, SourceArray};
 
 /// Opens sources for a node. A real node calls [`open`](crate::ArrayDescriptor::open), and the simulation returns
 /// sources that it can slow down, change or fail.
@@ -43,7 +43,7 @@ pub trait SourceOpener: Send + Sync + 'static {
         since: RecentSince,
     ) -> Result<Arc<dyn Source>>;
 
-    /// Does what [`Source::read`] does, in a child process. If an input crashes that, the error
+    /// Does what [`Source::read_and_count`] does, in a child process. If an input crashes that, the error
     /// [names it](crate::ChildError::crashed). `encode_task` gives what the child opens `source` from.
     /// The default suits sources that cannot crash, and reads in this process.
     fn read_in_child(
@@ -52,7 +52,8 @@ pub trait SourceOpener: Send + Sync + 'static {
         _encode_task: &dyn Fn() -> Vec<u8>,
         inputs: &[Input],
         buffers: ReadBuffers,
-    ) -> Result<Vec<Version>> {
-        source.read(inputs, buffers)
+        counted: Option<&Region>,
+    ) -> Result<Vec<InputRead>> {
+        source.read_and_count(inputs, buffers, counted)
     }
 }

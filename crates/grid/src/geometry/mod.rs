@@ -11,13 +11,29 @@ pub use self::{
     axis_chunks::AxisChunks,
     index_map::{IndexMap, IndexRun},
 };
-use crate::index::{length, product};
+use crate::index::{length, product, unravel};
 
 /// A box of source indices: one range for each axis.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Region(pub Vec<Range<u64>>);
 
 impl Region {
+    /// The numbers that the `used` elements have among this region's, in consecutive runs.
+    pub fn runs_of(&self, used: &Self) -> impl Iterator<Item = Range<usize>> {
+        // From the last axis that is cut, the used elements are consecutive.
+        let cut = (0..used.0.len()).rfind(|&axis| used.0[axis] != self.0[axis]).unwrap_or(0);
+        let (len, runs) =
+            (product(used.0[cut..].iter().map(length)), used.0[..cut].iter().map(length));
+        (0..product(runs.clone())).map(move |run| {
+            let steps = unravel(run, runs.clone()).into_iter().chain(std::iter::repeat(0));
+            let start = (self.0.iter().zip(&used.0).zip(steps))
+                .fold(0, |at, ((all, used), step)| {
+                    at * length(all) + used.start - all.start + step
+                });
+            start as usize..(start + len) as usize
+        })
+    }
+
     /// The length of the region on each axis.
     pub fn shape(&self) -> Vec<u64> {
         self.0.iter().map(length).collect()

@@ -61,6 +61,11 @@ impl SubShuffle {
         Region(self.slices.iter().map(|slice| slice.footprint.clone()).collect())
     }
 
+    /// The source elements of its tiles, without their halos.
+    pub fn core(&self) -> Region {
+        Region(self.slices.iter().map(|slice| slice.indices.clone()).collect())
+    }
+
     /// The number of elements that its tiles receive. One counts once for each footprint that it is in.
     pub fn elements(&self) -> u64 {
         self.volume(AxisSlice::received)

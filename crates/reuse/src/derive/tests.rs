@@ -59,6 +59,7 @@ fn a_global_request_fetches_two_of_the_arrays_and_the_usual_one_nearly_each_file
             versions: VersionDigest::of(&[], RecentSince::NEVER),
             job: 0,
             counts: Counts::default(),
+            stored: None,
             valid_by_period: Vec::new(),
             files: vec![(0, 0); statistics.result_files() as usize],
         };

@@ -4,6 +4,8 @@ use std::{ops::Add, time::Duration};
 
 use futures::future::OptionFuture;
 use gridshift_failure::{Failure, FailureKind};
+use gridshift_formats::InputRead;
+use gridshift_grid::Region;
 use gridshift_storage::{FetchLimits, ManifestSummary, PartlyFilled, Version};
 use tokio::time::timeout;
 
@@ -154,11 +156,11 @@ impl Inputs<'_> {
     async fn hash_elements(&self, inputs: &[u32]) -> Result<(u64, Vec<Version>), Outcome> {
         let (mut sum, mut versions) = (0_u64, Vec::new());
         for &number in inputs {
-            let hash = move |task: &Task, decoded: &[u8]| {
+            let hash = move |task: &Task, _, decoded: &[u8]| {
                 let tiles = task.sub_shuffle.tiles_of(number).count() as u64;
                 element_hash(task, number, decoded).wrapping_mul(tiles)
             };
-            let (hash, version) = self.read_again(number, hash).await?;
+            let (hash, version) = self.read_again(number, None, hash).await?;
             sum = sum.wrapping_add(hash);
             versions.push(version);
         }
@@ -166,12 +168,14 @@ impl Inputs<'_> {
     }
 
     /// Returns what `measure` makes of the elements of the input `number`, and the version that was read.
+    /// The source counts missing values in the map's region `counted`.
     /// A child decodes them, since nothing would trace a crash here to its input.
-    pub(super) async fn read_again(
+    pub(super) async fn read_again<T: Send + 'static>(
         &self,
         number: u32,
-        measure: impl FnOnce(&Task, &[u8]) -> u64 + Send + 'static,
-    ) -> Result<(u64, Version), Outcome> {
+        counted: Option<Region>,
+        measure: impl FnOnce(&Task, InputRead, &[u8]) -> T + Send + 'static,
+    ) -> Result<(T, Version), Outcome> {
         let (task, budgets) = (self.task.clone(), &self.worker.budgets);
         let stride = task.sub_shuffle.largest_input_elements() * task.pipeline.element_bytes();
         let bytes = stride + self.source.read_memory(1, stride).total_bytes(1);
@@ -194,8 +198,14 @@ impl Inputs<'_> {
             let (into, work) = ((&mut *decoded, stride as usize), (&mut vec![], &mut vec![]));
             let buffers = source.fetch_for_read(&inputs, None, into, work, limits)?;
             sources
-                .read_in_child(&*source, &|| task.encode_for_child(since), &inputs, buffers)
-                .map(|versions| (measure(&task, &decoded), versions[0]))
+                .read_in_child(
+                    &*source,
+                    &|| task.encode_for_child(since),
+                    &inputs,
+                    buffers,
+                    counted.as_ref(),
+                )
+                .map(|reads| (measure(&task, reads[0], &decoded), reads[0].version))
         };
         Ok(self.scope.blocking(read).await?)
     }

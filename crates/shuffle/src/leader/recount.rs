@@ -11,7 +11,7 @@ use gridshift_storage::{Manifest, ManifestSummary};
 use serde::{Deserialize, Serialize};
 
 use super::{Inputs, Outcome, inputs::CONCURRENT_PROBES};
-use crate::{Task, appends::runs_of};
+use crate::Task;
 
 /// How many elements are decoded at once.
 const STEP: usize = 1024;
@@ -23,12 +23,23 @@ pub struct Recount {
     pub valid: u64,
     /// The elements of absent chunks.
     pub absent: u64,
+    /// The missing [stored values](gridshift_storage::StoredCounts) behind the elements.
+    pub stored_missing: u64,
 }
 
 impl Recount {
     /// What `manifest` has recorded.
     pub fn of(manifest: &ManifestSummary) -> Self {
-        Self { valid: manifest.counts.valid, absent: manifest.absent_elements }
+        let stored_missing = manifest.stored.map_or(0, |own| own.missing);
+        Self { valid: manifest.counts.valid, absent: manifest.absent_elements, stored_missing }
+    }
+
+    fn combine(self, other: Self, operation: fn(u64, u64) -> u64) -> Self {
+        Self {
+            valid: operation(self.valid, other.valid),
+            absent: operation(self.absent, other.absent),
+            stored_missing: operation(self.stored_missing, other.stored_missing),
+        }
     }
 }
 
@@ -37,10 +48,7 @@ impl Add for Recount {
     type Output = Self;
 
     fn add(self, other: Self) -> Self {
-        Self {
-            valid: self.valid.saturating_add(other.valid),
-            absent: self.absent.saturating_add(other.absent),
-        }
+        self.combine(other, u64::saturating_add)
     }
 }
 
@@ -48,10 +56,7 @@ impl Sub for Recount {
     type Output = Self;
 
     fn sub(self, other: Self) -> Self {
-        Self {
-            valid: self.valid.saturating_sub(other.valid),
-            absent: self.absent.saturating_sub(other.absent),
-        }
+        self.combine(other, u64::saturating_sub)
     }
 }
 
@@ -103,13 +108,26 @@ impl Inputs<'_> {
         inputs: &[u32],
     ) -> Result<Recount, Outcome> {
         let absent = self.absent_elements(region, inputs.iter().copied()).await?.unwrap_or(0);
-        let mut sum = Recount { valid: 0, absent };
+        let mut sum = Recount { absent, ..Recount::default() };
         for &number in inputs {
-            let stored = self.task.sub_shuffle.input(number).region;
-            let Some(used) = stored.intersect(region) else { continue };
-            let count =
-                move |task: &Task, decoded: &[u8]| count_valid(task, decoded, (&stored, &used));
-            sum.valid += self.read_again(number, count).await?.0;
+            let (stored, counted) = (
+                self.task.sub_shuffle.input(number).region,
+                self.task.pipeline.mapped_region(region),
+            );
+            // In a join, the input's region has one more axis, and it holds one operand.
+            let (is_joined, region) = (stored.0.len() > region.0.len(), region.clone());
+            let count = move |task: &Task, read, decoded: &[u8]| {
+                let used = stored.intersect(&region).filter(|_| !is_joined);
+                let valid = used.map_or(0, |used| count_valid(task, decoded, (&stored, &used)));
+                let is_counted = task.sub_shuffle.tiles_of(number).next().is_some();
+                let stored_missing = if is_counted {
+                    task.missing_values((&stored, read, decoded), &region)
+                } else {
+                    0
+                };
+                Recount { valid, stored_missing, ..Recount::default() }
+            };
+            sum = sum + self.read_again(number, Some(counted), count).await?.0;
         }
         Ok(sum)
     }
@@ -119,7 +137,7 @@ impl Inputs<'_> {
 fn count_valid(task: &Task, decoded: &[u8], (stored, used): (&Region, &Region)) -> u64 {
     let (encoding, arguments) = (task.pipeline.encoding(), task.pipeline.program.arguments());
     let (width, mut valid, mut values) = (encoding.dtype.bytes(), 0, [0.0_f64; STEP]);
-    for run in runs_of(stored, used) {
+    for run in stored.runs_of(used) {
         for start in run.clone().step_by(STEP) {
             let len = STEP.min(run.end - start);
             let (values, are_valid) = (&mut values[..len], &mut [true; STEP][..len]);

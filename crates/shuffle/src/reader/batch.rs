@@ -67,6 +67,8 @@ struct TileSender {
     version_hashes: u64,
     /// The sum for those inputs, as far as no block has reported them.
     partly_filled: PartlyFilledHashes,
+    /// Likewise for [`ReadSummary::missing`].
+    missing: u64,
 }
 
 impl Batch {
@@ -121,6 +123,7 @@ impl Batch {
             let partly_filled = self.round.partly_filled(present);
             for (index, tile) in run.tiles.clone().zip(senders) {
                 tile.partly_filled = tile.partly_filled + partly_filled;
+                tile.missing += self.round.missing(present, index);
                 tile.version_hashes = tile.version_hashes.wrapping_add(hashes);
                 tile.sender(context, index).add(&chunks);
             }
@@ -250,6 +253,7 @@ impl Batch {
         let (present, ownership) = (round.present(&run.pieces), run.destination.ownership);
         let (chunks, hashes) = round.chunks(context, present);
         let partly_filled = mem::take(&mut tile.partly_filled) + round.partly_filled(present);
+        let missing = mem::take(&mut tile.missing) + round.missing(present, index);
         let inputs = BlockInputs {
             number: context.batches.number_in_exchange(label),
             chunks: &chunks,
@@ -271,7 +275,7 @@ impl Batch {
             inputs.is_last,
         );
         let (elements, valid) = (written.elements, written.valid);
-        let summary = ReadSummary { elements, valid, version_hashes, partly_filled };
+        let summary = ReadSummary { elements, valid, version_hashes, partly_filled, missing };
         let number = context.batches.number_in_header(label);
         BlockHeader { ownership, tile: index, number, len: len as u64, summary }
     }

@@ -101,9 +101,10 @@ impl BatchInputs {
 
     /// The inputs of the round with this `index`.
     pub fn round(&self, context: &ReaderContext, index: usize) -> Vec<Input> {
+        let may_narrow = self.is_repair && !context.attempt.task.counts_stored_values();
         let input = |&number| {
             let input = context.sub_shuffle().input(number);
-            let narrows = self.is_repair && !context.source.is_partly_filled(&input);
+            let narrows = may_narrow && !context.source.is_partly_filled(&input);
             if narrows { context.source.narrow(input, &self.wanted) } else { input }
         };
         self.numbers_in(index).iter().map(input).collect()

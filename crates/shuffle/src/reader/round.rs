@@ -20,6 +20,8 @@ pub(super) struct RoundBuffer {
     inputs: Vec<(Input, u64)>,
     /// The further hashes of each of those inputs.
     partly_filled: Vec<PartlyFilledHashes>,
+    /// The first tile and the missing values of each of those inputs. Empty unless the task counts them.
+    missing: Vec<(Option<u32>, u64)>,
     /// The elements of the round's chunks. If chunks are fetched straight into place, this is the
     /// fetch's buffer, and `None` between rounds.
     elements: Option<Buffer>,
@@ -33,7 +35,8 @@ impl RoundBuffer {
         let (sizing, buffer_pool) = (&context.sizing().reader, &context.budgets.buffer_pool);
         let elements = Some(buffer_pool.carve(&mut reservation, sizing.decoded_bytes));
         let scratch = buffer_pool.buffer(reservation, sizing.read_memory.scratch_bytes as usize);
-        Self { first: 0, inputs: Vec::new(), partly_filled: Vec::new(), elements, scratch }
+        let (inputs, partly_filled, missing) = Default::default();
+        Self { first: 0, inputs, partly_filled, missing, elements, scratch }
     }
 
     /// Reads and decodes the round with this `index`, which has been `fetched` if the source needs
@@ -61,8 +64,12 @@ impl RoundBuffer {
         let inputs = batch.round(context, index);
         let is_partly_filled: Vec<_> =
             inputs.iter().map(|input| context.source.is_partly_filled(input)).collect();
-        // All that is selected of a partly filled input is hashed, though a repair sends less of it.
-        let selected = is_partly_filled.contains(&true).then(|| context.sub_shuffle().region());
+        let task = &context.attempt.task;
+        // All that is selected of an input is hashed or counted, though a repair sends less of it.
+        let counted = task.counts_stored_values().then(|| task.sub_shuffle.region());
+        let selected = (counted.is_some() || is_partly_filled.contains(&true))
+            .then(|| task.sub_shuffle.region());
+        let mapped = counted.as_ref().map(|region| task.pipeline.mapped_region(region));
         let buffers = ReadBuffers {
             into: self.elements.as_deref_mut().unwrap_or_default(),
             stride: sizing.stride_bytes as usize,
@@ -75,14 +82,20 @@ impl RoundBuffer {
         let (source, attempt) = (&*context.source, &context.attempt);
         let read = || {
             if !batch.is_suspect && !attempt.has_untrusted_input {
-                return source.read(&inputs, buffers);
+                return source.read_and_count(&inputs, buffers, mapped.as_ref());
             }
             Event::DecodingInChild { inputs: inputs.len() }.emit();
             let encode_task = || attempt.task.encode_for_child(attempt.recent_since);
-            context.worker.sources.read_in_child(source, &encode_task, &inputs, buffers)
+            context.worker.sources.read_in_child(
+                source,
+                &encode_task,
+                &inputs,
+                buffers,
+                mapped.as_ref(),
+            )
         };
         // This is timed as decoding, except where the source itself records a wait for a file.
-        let versions = during(Activity::Decoding, read)?;
+        let reads = during(Activity::Decoding, read)?;
         if let Some(cached) = &context.cached_fetch
             && let Some(buffer) = stored.as_ref().or(self.elements.as_ref())
         {
@@ -100,16 +113,22 @@ impl RoundBuffer {
 
         let numbers = batch.numbers_in(index).iter();
         let elements = self.elements.as_deref().unwrap_or_default();
+        let own = |at: usize| &elements[at * sizing.stride_bytes as usize..];
+        let count = |(at, &number): (usize, &u32)| {
+            let missing =
+                task.missing_values((&inputs[at].region, reads[at], own(at)), counted.as_ref()?);
+            Some((task.sub_shuffle.tiles_of(number).next(), missing))
+        };
+        self.missing = numbers.clone().enumerate().map_while(count).collect();
         let hash = |(at, &number): (usize, &u32)| {
-            let own = || &elements[at * sizing.stride_bytes as usize..];
             if is_partly_filled[at] {
-                PartlyFilledHashes::of(&context.attempt.task, number, versions[at], own())
+                PartlyFilledHashes::of(task, number, reads[at].version, own(at))
             } else {
                 PartlyFilledHashes::default()
             }
         };
         self.partly_filled = numbers.clone().enumerate().map(hash).collect();
-        let hashes = numbers.zip(versions).map(|(&number, version)| version_hash(number, version));
+        let hashes = numbers.zip(reads).map(|(&number, read)| version_hash(number, read.version));
         self.inputs = inputs.into_iter().zip(hashes).collect();
         self.first = batch.rounds[index].positions.start;
         Ok(())
@@ -131,6 +150,12 @@ impl RoundBuffer {
     pub fn partly_filled(&self, present: &[u32]) -> PartlyFilledHashes {
         let each = present.iter().map(|&at| self.partly_filled[at as usize - self.first]);
         each.fold(PartlyFilledHashes::default(), Add::add)
+    }
+
+    /// The missing values of those inputs at the `present` positions whose first tile is `tile`.
+    pub fn missing(&self, present: &[u32], tile: u32) -> u64 {
+        let each = present.iter().map_while(|&at| self.missing.get(at as usize - self.first));
+        each.filter(|(first, _)| *first == Some(tile)).map(|(_, missing)| missing).sum()
     }
 
     /// The chunks at the `present` positions, and the sum of the hashes of their versions.

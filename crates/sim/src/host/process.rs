@@ -13,13 +13,13 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use gridshift_cluster::{Node, NodeInfo};
-use gridshift_formats::{ReadBuffers, Source, SourceArray, SourceOpener, Synthetic};
-use gridshift_grid::Input;
+use gridshift_formats::{InputRead, ReadBuffers, Source, SourceArray, SourceOpener, Synthetic};
+use gridshift_grid::{Input, Region};
 use gridshift_local_cache::LocalCacheGrant;
 use gridshift_plan::AbsentChunks;
 use gridshift_runtime::{Capacity, Host, NodeId, Peer, SpillFile, Stream};
 use gridshift_shuffle::NodeResources;
-use gridshift_storage::{Destination, Location, RecentSince, StoreId, StoreProvider, Version};
+use gridshift_storage::{Destination, Location, RecentSince, StoreId, StoreProvider};
 use object_store::ObjectStore;
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::sleep};
@@ -319,7 +319,8 @@ impl SourceOpener for SimProcess {
         _: &dyn Fn() -> Vec<u8>,
         inputs: &[Input],
         buffers: ReadBuffers,
-    ) -> gridshift_formats::Result<Vec<Version>> {
-        super::source::as_child(|| source.read(inputs, buffers))
+        counted: Option<&Region>,
+    ) -> gridshift_formats::Result<Vec<InputRead>> {
+        super::source::as_child(|| source.read_and_count(inputs, buffers, counted))
     }
 }

@@ -95,7 +95,9 @@ pub use self::{
     records::{
         layout::{BOOKKEEPING, INTERMEDIATES, is_bookkeeping},
         limits::{ManifestLimits, RecordBudget},
-        manifest::{Costs, Counts, KeptFrom, Manifest, ManifestSummary, ResultFile, Staged},
+        manifest::{
+            Costs, Counts, KeptFrom, Manifest, ManifestSummary, ResultFile, Staged, StoredCounts,
+        },
         versions::{ANSWERS_VERSION, RESULT_FORMAT},
     },
     renamed_chunks::chunks_digest,

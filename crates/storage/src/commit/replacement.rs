@@ -6,12 +6,12 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Claim, Committed, Counts, Destination, Staged,
+    Claim, Committed, Counts, Destination, Manifest, Staged, StoredCounts,
     ownership::Expected,
     records::layout::{self, Revision},
     repository::OUTLINE,
 };
-use crate::Result;
+use crate::{Result, VersionDigest};
 
 /// Where a file of a result can be read.
 #[derive(Clone)]
@@ -34,14 +34,18 @@ pub struct RevisionFiles {
 }
 
 /// What a sub-shuffle has recorded of its input.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct InputCounts {
     /// The sub-shuffle's label.
     pub label: String,
     /// The sub-shuffle's element counts.
     pub counts: Counts,
-    /// See [`super::Manifest::absent_elements`].
+    /// See [`Manifest::absent_elements`].
     pub absent_elements: Option<u64>,
+    /// See [`Manifest::stored`].
+    pub stored: Option<StoredCounts>,
+    /// The versions in which the sub-shuffle has read its input chunks.
+    pub versions: VersionDigest,
 }
 
 /// A complete update beside the result that it would replace.
@@ -88,7 +92,8 @@ impl Destination {
         let inputs_of = |_, read: Result<Committed>| {
             let own = read?.manifest;
             let absent_elements = own.absent_elements.or((!own.may_have_filled).then_some(0));
-            Ok(Some(InputCounts { label: own.label, counts: own.counts, absent_elements }))
+            let Manifest { label, counts, stored, versions, .. } = *own;
+            Ok(Some(InputCounts { label, counts, absent_elements, stored, versions }))
         };
         let old_inputs = self.map_manifests(base, &contents.limits, inputs_of).await?;
         Ok(Replacement { old, new, old_inputs })

@@ -96,6 +96,7 @@ pub async fn stage(
         hashed_with: Vec::new(),
         may_have_filled: false,
         absent_elements: None,
+        stored: None,
         versions: VersionDigest::of(
             &[Version::ABSENT, Version(u64::MAX)],
             gridshift_storage::RecentSince::NEVER,

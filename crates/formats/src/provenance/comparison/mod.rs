@@ -27,7 +27,7 @@ use self::{
     cells::{ArrayPair, cut},
     side::Side,
 };
-use super::{Provenance, earlier_ends};
+use super::{Provenance, earlier_spans};
 use crate::{Repository, Result};
 
 /// How many elements are compared at once, unless one chunk has more.
@@ -63,9 +63,11 @@ pub struct UpdateComparison {
 pub struct EarlierInputs {
     /// The result's committed sub-shuffles, in order.
     pub sub_shuffles: Vec<InputCounts>,
-    /// The last date that the result has read on each axis, in seconds since 1970. `None` if the update
-    /// reads other variables or places, or begins earlier, so that their counts cannot be compared.
-    pub ends: Option<Vec<f64>>,
+    /// The first and the last date that the result has read on each axis, in seconds since 1970. `None` if the
+    /// update reads other variables or places, so that their counts cannot be compared.
+    pub spans: Option<Vec<[f64; 2]>>,
+    /// The names of the variables that the result has read.
+    pub variables: Vec<String>,
 }
 
 fn name_in(path: &str) -> &str {
@@ -89,7 +91,9 @@ impl UpdateComparison {
         let [before, now] =
             [&old, &new].map(|own| serde_json::from_str::<Provenance>(&own.provenance).ok());
         self.forbids_changes = now.as_ref().is_some_and(|own| own.has_unexplained_gap);
-        let ends = earlier_ends(before, now);
+        let covered = before.iter().flat_map(|own| &own.coverage).flat_map(|own| &own.variables);
+        let variables = covered.filter_map(|variable| variable.name.clone()).collect();
+        let spans = earlier_spans(before, now);
         let (old, new) =
             (Side::new(reader.clone(), old, true).await, Side::new(reader, new, false).await);
         let (deadline, changed) = (Instant::now() + time, new.changed_chunks());
@@ -106,7 +110,7 @@ impl UpdateComparison {
                 return Ok(None);
             }
         }
-        Ok(Some(EarlierInputs { sub_shuffles: old_inputs, ends }))
+        Ok(Some(EarlierInputs { sub_shuffles: old_inputs, spans, variables }))
     }
 
     /// Compares the files with these `names` of the old array at `path`. Returns false if the `deadline`

@@ -21,7 +21,7 @@ pub(crate) const MAX_PASSED_NAMES: u64 = 250_000;
 pub(crate) const MAX_KEY_BYTES: usize = 1024;
 
 /// The most that a stored manifest takes for its fixed fields.
-const MANIFEST_BASE_BYTES: u64 = 1720;
+const MANIFEST_BASE_BYTES: u64 = 1830;
 /// The most that a stored manifest takes for each period.
 const MANIFEST_PERIOD_BYTES: u64 = 21;
 /// The most that a stored manifest takes for each file, apart from its key, with its identity.

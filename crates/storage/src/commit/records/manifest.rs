@@ -40,6 +40,9 @@ pub struct Manifest {
     /// The elements of the input chunks that were absent. It is recorded where those may have been counted as valid.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub absent_elements: Option<u64>,
+    /// The input's values before any formula. 0.8.0 did not count them.
+    #[serde(default)]
+    pub stored: Option<StoredCounts>,
     /// A hash of all that decides the files and their keys, but for the inputs' versions. An update keeps
     /// the manifest for the sub-shuffle with the same recipe, and keeps none that lacks one.
     #[serde(default)]
@@ -95,6 +98,7 @@ impl Manifest {
             hashed_with: self.hashed_with.clone(),
             may_have_filled,
             absent_elements: self.absent_elements.unwrap_or(0),
+            stored: self.stored,
             valid_by_period: self.valid_by_period.clone(),
         }
     }
@@ -123,6 +127,19 @@ pub struct ManifestSummary {
     pub may_have_filled: bool,
     /// See [`Manifest::absent_elements`]. 0 if they were not recorded.
     pub absent_elements: u64,
+    /// See [`Manifest::stored`].
+    pub stored: Option<StoredCounts>,
+}
+
+/// The values of a sub-shuffle's input as the source has them, each counted once (journal 3802).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredCounts {
+    /// The elements of the sub-shuffle's region. Each may be made from several values.
+    pub elements: u64,
+    /// The values that are not missing or NaN.
+    pub valid: u64,
+    /// The other values.
+    pub missing: u64,
 }
 
 /// The number of input elements, counted at each step of a sub-shuffle.

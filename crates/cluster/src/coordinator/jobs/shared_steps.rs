@@ -1,0 +1,174 @@
+//! Which sub-shuffles of an update have read the same elements as those of the result (journal 3801).
+//!
+//! ```text
+//!   result         │ 2023 │ 2024 │ 2025 ·
+//!   update    │░░░░│ 2023 │ 2024 │ 2025 ·░░░░░│ 2026 ·
+//!                  └ the result's span  ┘
+//! ```
+
+use std::collections::BTreeSet;
+
+use gridshift_formats::EarlierInputs;
+use gridshift_grid::{Region, index::total};
+use gridshift_plan::{Origin, PhysicalPlan, Stage, SubShuffle, split_qualified_name};
+use gridshift_storage::InputCounts;
+
+/// The span that holds all dates.
+const ALL_DATES: [f64; 2] = [f64::NEG_INFINITY, f64::INFINITY];
+
+/// A sub-shuffle of the update that has steps which the result has read.
+pub(super) struct Overlap {
+    pub sub_shuffle: SubShuffle,
+    /// Its elements in those steps.
+    pub shared: Region,
+    /// Its elements before those steps, and after them, if it has any.
+    pub added: Vec<Region>,
+}
+
+impl Overlap {
+    /// The elements that the tiles have received in the shared steps. Unknown for a part of overlapping tiles.
+    pub fn planned(&self) -> Option<u64> {
+        let all = self.sub_shuffle.elements();
+        if self.added.is_empty() {
+            return Some(all);
+        }
+        (all == self.sub_shuffle.region().elements()).then(|| self.shared.elements())
+    }
+
+    pub fn added_elements(&self) -> u64 {
+        total(self.added.iter().map(Region::elements))
+    }
+
+    /// Whether `old` may be this sub-shuffle, whose label names its variable only if the plan has several.
+    fn may_be_renamed(&self, old: &InputCounts) -> bool {
+        let label = &self.sub_shuffle.label;
+        (label.ends_with(&old.label) || old.label.ends_with(label))
+            && old.counts.planned == self.sub_shuffle.elements()
+    }
+
+    /// Whether `old` has this sub-shuffle's label, and as many elements as its shared steps.
+    fn resembles(&self, old: &InputCounts) -> bool {
+        old.label == self.sub_shuffle.label
+            && (elements_of(old) == self.shared.elements()
+                || Some(old.counts.planned) == self.planned())
+    }
+}
+
+/// Sub-shuffles of one stage of the update, with those of the result.
+pub(super) struct Match {
+    pub stage: usize,
+    pub old: Vec<InputCounts>,
+    pub new: Vec<Overlap>,
+    /// Whether `old` have read the shared elements of `new`. Otherwise they only resemble them, if there are any.
+    pub is_exact: bool,
+}
+
+fn elements_of(old: &InputCounts) -> u64 {
+    old.stored.map_or(old.counts.planned, |stored| stored.elements)
+}
+
+/// The sub-shuffles of `stage` that have steps from the `first` date to the `last`. Those of a stage without
+/// dates all have.
+fn overlaps(plan: &PhysicalPlan, stage: usize, [first, last]: [f64; 2]) -> Vec<Overlap> {
+    let [start, end] = [first - 1.0, last].map(|date| plan.stages()[stage].first_step_after(date));
+    let overlap = |sub_shuffle: SubShuffle| {
+        let (all, mut added) = (sub_shuffle.region(), Vec::new());
+        let mut shared = all.clone();
+        if let Some((axis, step)) =
+            start.filter(|&(axis, step)| step > all.0[axis].start && first.is_finite())
+        {
+            let mut before = all.clone();
+            (before.0[axis].end, shared.0[axis].start) = (step, step);
+            added.push(before);
+        }
+        if let Some((axis, step)) = end.filter(|&(axis, step)| step < all.0[axis].end) {
+            let mut after = all;
+            (shared.0[axis].end, after.0[axis].start) = (step, step);
+            added.push(after);
+        }
+        shared.intersect(&sub_shuffle.core()).map(|_| Overlap { sub_shuffle, shared, added })
+    };
+    let all = (0..plan.sub_shuffles()).map(|index| plan.sub_shuffle(index));
+    all.filter(|own| own.stage == stage).filter_map(overlap).collect()
+}
+
+/// Takes the sub-shuffles from `old` that have read the elements of the `new` ones of one `stage`. Two match if
+/// they have the same label and size. The other new ones together match consecutive old ones of the same size.
+fn take_matches(stage: usize, old: &mut Vec<InputCounts>, new: Vec<Overlap>) -> Vec<Match> {
+    let (mut matches, mut others) = (Vec::new(), Vec::new());
+    for own in new {
+        match old.iter().position(|old| own.resembles(old)) {
+            Some(at) => matches.push(Match {
+                stage,
+                old: vec![old.remove(at)],
+                new: vec![own],
+                is_exact: true,
+            }),
+            None => others.push(own),
+        }
+    }
+    let (wanted, mut start, mut sum) =
+        (total(others.iter().map(|own| own.shared.elements())), 0, 0_u128);
+    for end in 0..old.len() {
+        sum += u128::from(elements_of(&old[end]));
+        while sum > wanted.into() {
+            (sum, start) = (sum - u128::from(elements_of(&old[start])), start + 1);
+        }
+        if wanted > 0 && sum == wanted.into() {
+            matches.push(Match {
+                stage,
+                old: old.drain(start..=end).collect(),
+                new: others,
+                is_exact: true,
+            });
+            return matches;
+        }
+    }
+    // A manifest of 0.8.0 does not tell the size of overlapping tiles.
+    if wanted > 0 && old.iter().any(|own| own.stored.is_none()) {
+        matches.push(Match { stage, old: Vec::new(), new: others, is_exact: false });
+    }
+    matches
+}
+
+/// The variables of the source that `stage` reads. A stage without one counts what earlier ones have written.
+pub(super) fn source_variables(stage: &Stage) -> Vec<&str> {
+    let leaves = stage.pipeline.leaves().into_iter();
+    let names = leaves.filter_map(|input| match &input.origin {
+        Origin::Source { variable } => Some(split_qualified_name(variable).1),
+        Origin::Stage { .. } | Origin::Concat(_) => None,
+    });
+    names.collect()
+}
+
+/// What `plan` and the result have both read.
+pub(super) fn all_matches(plan: &PhysicalPlan, earlier: EarlierInputs) -> Vec<Match> {
+    let (EarlierInputs { sub_shuffles: mut old, spans, variables }, mut all) =
+        (earlier, Vec::new());
+    for stage in 0..plan.stages().len() {
+        let names = source_variables(&plan.stages()[stage]);
+        match &spans {
+            Some(spans) if !names.is_empty() => {
+                for &span in spans.iter().chain(spans.is_empty().then_some(&ALL_DATES)) {
+                    let mut new = overlaps(plan, stage, span);
+                    let exact = all.iter().filter(|found: &&Match| found.is_exact);
+                    let known: BTreeSet<_> = exact
+                        .flat_map(|found| &found.new)
+                        .map(|own| own.sub_shuffle.index)
+                        .collect();
+                    new.retain(|own| !known.contains(&own.sub_shuffle.index));
+                    all.retain(|found| found.is_exact || found.stage != stage);
+                    all.extend(take_matches(stage, &mut old, new));
+                }
+            }
+            None if variables.iter().any(|name| names.contains(&name.as_str())) => {
+                all.extend(overlaps(plan, stage, ALL_DATES).into_iter().map(|own| {
+                    let old = old.iter().filter(|old| own.may_be_renamed(old)).cloned().collect();
+                    Match { stage, old, new: vec![own], is_exact: false }
+                }));
+            }
+            _ => {}
+        }
+    }
+    all
+}
