@@ -197,19 +197,17 @@ def environment(arguments: Iterable[str] = ()) -> dict[str, str] | None:
 
 def zarr_store(location: str, read_only: bool = True) -> Store:
     """The store at `location`, with the credentials that the engine would use."""
-    from zarr.storage import LocalStore, ObjectStore
+    from zarr.storage import LocalStore
 
     if "://" not in location:
         return LocalStore(location, read_only=read_only)
+    from gridshift.bucket_store import BucketStore
+
     given = _given.get(bucket_of(location))
     options, is_own, is_in_file = _options(location, given)
     client = _client(location, options, is_own)
-    if not is_in_file:
-        return ObjectStore(client, read_only=read_only)
-    from gridshift.renewing_store import RenewingStore
-
     reopen = functools.partial(_renewed_client, location, given, _identity(options))
-    return RenewingStore(client, reopen, read_only=read_only)
+    return BucketStore(client, reopen if is_in_file else None, read_only=read_only)
 
 
 def _renewed_client(location: str, given: Mapping[str, str] | None, identity: str) -> Any:
