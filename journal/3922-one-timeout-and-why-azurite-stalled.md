@@ -39,3 +39,4 @@ The other single writes were those to CLUSTER: the records of jobs, the identity
 The new requests shift the random draws of `dest_reuse`, and seed 4728 of its 8,000 now fails its final check of liveness. The exemption above was a wrong guess at the cause, and did not change that seed.
 Its log shows a record of markers that is written, removed, and brought back by a late copy of its PUT. The next deleter takes its ended uploads for stalled ones, and guards the key. A later result with the same bytes is then refused. No data is harmed.
 A reset or a gateway's repeat could do that before too. A retry after a timeout is one more way, and the log does not show which of the three it was.
+[3924](3924-a-receipt-for-each-aborted-marker.md) fixes that, and removes the exemption.

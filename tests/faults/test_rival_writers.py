@@ -178,3 +178,24 @@ def test_a_collection_that_has_listed_manifests_spares_a_resumed_job(s3, source)
     for manifest in garbage:
         manifest.unlink()
     gridshift("verify", url, env=s3.env)
+
+
+def test_a_record_of_aborted_markers_that_comes_back_refuses_no_rerun(s3, source):
+    gridshift(*(run := ("run", source, url := f"{s3.bucket()}/out.zarr", *MIN)), env=s3.env)
+
+    def kill_deletion():
+        with Gate(s3, completion_of(r"/out\.zarr/t2m/c/")) as gate:
+            gate.kill_sender("delete", url)
+
+    kill_deletion()
+    (record,) = s3.path(url).glob("__gridshift/*/markers/*")
+    content = record.read_bytes()
+    kill_deletion()
+    assert not record.exists()
+    # A late copy of its PUT arrives.
+    bucket, key = record.relative_to(s3.folder).as_posix().split("/", 1)
+    s3.client().put_object(Bucket=bucket, Key=key, Body=content)
+    gridshift("delete", url, env=s3.env)
+    assert not files(s3.path(url))
+    gridshift(*run, env=s3.env)
+    assert gs.open(s3.path(url)).t2m.equals(YEARS.min())

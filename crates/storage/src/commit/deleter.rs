@@ -236,8 +236,8 @@ impl Deleter<'_> {
         }
     }
 
-    /// One batch of the protocol's own files under `folder`, without pending records, guards, this
-    /// deletion's records of kept files, and those whose names the next result uses too.
+    /// One batch of the protocol's own files under `folder`, without pending records, guards and their
+    /// receipts, this deletion's records of kept files, and those whose names the next result uses too.
     pub async fn list(&self, folder: &Path) -> Result<Vec<Path>> {
         let (client, kept) =
             (&self.dest.client, [layout::claim(), layout::marker(), layout::pending_records()]);
@@ -251,7 +251,12 @@ impl Deleter<'_> {
                 && !(spares_incoming && is_incoming(key))
                 && !kept.iter().any(|kept| key.prefix_matches(kept))
         };
-        client.first_keys(folder, DELETE_BATCH, is_due).await
+        let is_receipt = |key: &Path| key.prefix_matches(&layout::receipts());
+        let keys = client.first_keys(folder, DELETE_BATCH, is_due).await?;
+        if guards.is_none() || !keys.iter().any(is_receipt) || !self.dest.has_guards().await? {
+            return Ok(keys);
+        }
+        client.first_keys(folder, DELETE_BATCH, |key| is_due(key) && !is_receipt(key)).await
     }
 
     /// Deletes bookkeeping whose names are never used again.

@@ -84,11 +84,16 @@ impl Destination {
             return Err(self.revived(&record, &key));
         }
         for guard in self.guards().await? {
-            if let Some((key, _)) = self.client.replacements(&guard, files).await?.pop() {
+            let uploads = self.client.replacements(&guard, files).await?;
+            if let Some((key, _)) = self.without_receipt(uploads).await?.pop() {
                 return Err(self.revived(&guard, &key));
             }
         }
         Ok(())
+    }
+
+    pub(super) async fn has_guards(&self) -> Result<bool> {
+        Ok(!self.client.first_keys(&layout::guards(), 1, |_| true).await?.is_empty())
     }
 
     async fn guards(&self) -> Result<Vec<Path>> {

@@ -82,6 +82,8 @@ enum Outcome {
     Gone,
     /// The key must be looked at again.
     Unknown,
+    /// The same, and this deleter has aborted its marker's upload.
+    Revoked,
     /// The same, and the marker's upload had ended when the store refused its only completion.
     Refused,
     /// The same, and the store may still write the marker.
@@ -171,7 +173,13 @@ impl Destination {
                     .iter()
                     .filter_map(|(_, removal)| Some(&removal.marker.as_ref()?.0))
                     .collect();
-                if self.client.forget_uploads(record).await.is_ok() {
+                let is_closed = match claim.zip(record) {
+                    Some((claim, record)) => {
+                        Box::pin(self.close_record(claim, record, &sent, &[])).await.is_ok()
+                    }
+                    None => true,
+                };
+                if is_closed {
                     self.client.give_up(markers).await;
                 }
                 return stop.map(|_| Vec::new());
@@ -219,17 +227,23 @@ impl Destination {
         sent: Vec<(&SentMarker, Outcome)>,
         has_rival: bool,
     ) -> Result<BTreeSet<Path>> {
+        let may_repeat = self.client.bucket.writes.may_repeat_requests();
         // If no other deleter has aborted a marker, its refusal may have been that of a gateway's repeat.
         let doubts_refusals = sent.iter().any(|(_, outcome)| *outcome == Outcome::Refused)
-            && self.client.bucket.writes.may_repeat_requests()
+            && may_repeat
             && !has_rival
             && self.records_of_others(claim, Some(&record)).await?.is_empty();
-        let doubtful = sent.into_iter().filter(|(_, outcome)| {
-            *outcome == Outcome::InDoubt || *outcome == Outcome::Refused && doubts_refusals
-        });
-        let doubtful = doubtful.map(|(marker, _)| marker.clone()).collect();
-        let guarded = self.guard_stalled(&record, doubtful).await?;
-        self.client.forget_uploads(Some(record)).await.map(|()| guarded)
+        let (mut harmless, mut doubtful) = (Vec::new(), Vec::new());
+        for (marker, outcome) in sent {
+            match outcome {
+                Outcome::Revoked => harmless.push(marker.clone()),
+                Outcome::Refused if !may_repeat => harmless.push(marker.clone()),
+                Outcome::Refused if doubts_refusals => doubtful.push(marker.clone()),
+                Outcome::InDoubt => doubtful.push(marker.clone()),
+                Outcome::Gone | Outcome::Unknown | Outcome::Refused => {}
+            }
+        }
+        self.close_record(claim, record, &harmless, &doubtful).await
     }
 
     async fn plan_removal(
@@ -310,13 +324,11 @@ impl Destination {
                 outcome => if_applied(outcome),
             }
         };
-        // A repeat after a timeout would leave the marker in doubt, and its key guarded for 15 minutes.
-        // The next deletion can settle the first request instead (journal 3922).
-        let Some(version) = client.retry_with(false, "publish", key, 0, complete).await? else {
+        let Some(version) = client.retry("publish", key, 0, complete).await? else {
             // The refusal of a repeat says nothing of the first request.
             let is_revoked = client.abort_one(key, &marker.id).await.unwrap_or(false);
             return Ok(match attempts.into_inner() {
-                _ if is_revoked => Outcome::Unknown,
+                _ if is_revoked => Outcome::Revoked,
                 1 => Outcome::Refused,
                 _ => Outcome::InDoubt,
             });

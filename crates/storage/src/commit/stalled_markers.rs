@@ -13,6 +13,9 @@
 //! **Invariant.** A record stays until each of its markers is known to be aborted, has arrived, or has a guard.
 //! No request tells a stalled marker from one that somebody else has aborted, so that one gets a guard too
 //! (journal 3822).
+//!
+//! Whoever knows that a marker can never arrive writes a *receipt*. Removing the record would not say so for good:
+//! a late request can bring it back, and another deleter may have written a guard meanwhile (journal 3924).
 
 use std::collections::BTreeSet;
 
@@ -76,14 +79,14 @@ impl Destination {
     ) -> Result<Option<BTreeSet<Path>>> {
         let mut all_guarded = None;
         for record in self.records_of_others(claim, own).await? {
-            let guarded = Box::pin(self.settle_record(record)).await?;
+            let guarded = Box::pin(self.settle_record(claim, record)).await?;
             all_guarded.get_or_insert_with(BTreeSet::new).extend(guarded);
         }
         Ok(all_guarded)
     }
 
     /// Settles the markers of another deleter's `record`, unless that deleter soon does.
-    async fn settle_record(&self, record: Path) -> Result<BTreeSet<Path>> {
+    async fn settle_record(&self, claim: u64, record: Path) -> Result<BTreeSet<Path>> {
         for _ in 1..SETTLE_POLLS {
             tokio::time::sleep(SETTLE_POLL_INTERVAL).await;
             if self.client.len(&record).await?.is_none() {
@@ -92,14 +95,51 @@ impl Destination {
         }
         let bytes = self.client.read(&record, MAX_RECORD_BYTES).await?.unwrap_or_default();
         let markers: Vec<SentMarker> = envelope::decode(&bytes).unwrap_or_default();
-        let ended = each(&markers, CONCURRENT_COMMIT_REQUESTS, |marker| async move {
-            let is_revoked =
-                self.client.abort_one(&self.final_key(&marker.key)?, &marker.upload).await?;
-            Ok((!is_revoked).then(|| marker.clone()))
+        let revoked = each(&markers, CONCURRENT_COMMIT_REQUESTS, |marker| async move {
+            self.client.abort_one(&self.final_key(&marker.key)?, &marker.upload).await
         });
-        let ended = ended.await?.into_iter().flatten().collect();
-        let guarded = self.guard_stalled(&record, ended).await?;
+        let (mut harmless, mut doubtful) = (Vec::new(), Vec::new());
+        for (marker, is_revoked) in markers.iter().zip(revoked.await?) {
+            if is_revoked { &mut harmless } else { &mut doubtful }.push(marker.clone());
+        }
+        self.close_record(claim, record, &harmless, &doubtful).await
+    }
+
+    /// Removes a `record` under `claim`, whose `harmless` markers can never arrive. Guards and returns the keys
+    /// of the `doubtful` ones that stall.
+    pub(super) async fn close_record(
+        &self,
+        claim: u64,
+        record: Path,
+        harmless: &[SentMarker],
+        doubtful: &[SentMarker],
+    ) -> Result<BTreeSet<Path>> {
+        // Once the deletion has ended without a guard, nobody would read a receipt or remove it.
+        if !harmless.is_empty()
+            && (self.claim_id().await? == Some(claim) || self.has_guards().await?)
+        {
+            let uploads: Vec<_> = harmless.iter().map(|marker| &marker.upload).collect();
+            let receipt = layout::receipts().join(format!("{:016x}", rand::random::<u64>()));
+            self.client.write(&receipt, envelope::encode(&uploads)).await?;
+        }
+        let guarded = Box::pin(self.guard_stalled(claim, &record, doubtful)).await?;
         self.client.forget_uploads(Some(record)).await.map(|()| guarded)
+    }
+
+    /// Those `uploads` that no receipt names.
+    pub(super) async fn without_receipt(
+        &self,
+        mut uploads: Vec<(Path, RecordedUpload)>,
+    ) -> Result<Vec<(Path, RecordedUpload)>> {
+        if uploads.is_empty() {
+            return Ok(uploads);
+        }
+        for receipt in self.client.first_keys(&layout::receipts(), DELETE_BATCH, |_| true).await? {
+            let bytes = self.client.read(&receipt, MAX_RECORD_BYTES).await?.unwrap_or_default();
+            let harmless: BTreeSet<String> = envelope::decode(&bytes).unwrap_or_default();
+            uploads.retain(|(_, RecordedUpload(_, id, _))| !harmless.contains(id));
+        }
+        Ok(uploads)
     }
 
     /// The records of markers under `claim`, but for `own`.
@@ -115,13 +155,14 @@ impl Destination {
     }
 
     /// Guards and returns the keys of those `markers` that keep stalling for a few seconds, unless their
-    /// `record` goes meanwhile.
-    pub(super) async fn guard_stalled(
+    /// `record` or its `claim` goes meanwhile.
+    async fn guard_stalled(
         &self,
+        claim: u64,
         record: &Path,
-        markers: Vec<SentMarker>,
+        markers: &[SentMarker],
     ) -> Result<BTreeSet<Path>> {
-        let guards = each(&markers, CONCURRENT_COMMIT_REQUESTS, |marker| async move {
+        let guards = each(markers, CONCURRENT_COMMIT_REQUESTS, |marker| async move {
             let key = self.final_key(&marker.key)?;
             for _ in 1..SETTLE_POLLS {
                 if self.awaiting(&key, marker).await?.is_none() {
@@ -136,9 +177,14 @@ impl Destination {
             let upload = RecordedUpload(marker.key.clone(), marker.upload.clone(), Some(checksum));
             Ok(Some((key, upload)))
         });
-        let (keys, uploads): (BTreeSet<_>, Vec<_>) = guards.await?.into_iter().flatten().unzip();
-        // Whoever has removed the record has settled its markers.
-        if uploads.is_empty() || self.client.len(record).await?.is_none() {
+        let stalled = self.without_receipt(guards.await?.into_iter().flatten().collect()).await?;
+        let (keys, uploads): (BTreeSet<_>, Vec<_>) = stalled.into_iter().unzip();
+        // Whoever has removed the record has settled its markers, and whoever has removed the claim has settled
+        // all that were sent. A record that has come since then seems to await the next result's files.
+        if uploads.is_empty()
+            || self.client.len(record).await?.is_none()
+            || self.claim_id().await? != Some(claim)
+        {
             return Ok(BTreeSet::new());
         }
         let guard = layout::guards().join(format!("markers-{:016x}", rand::random::<u64>()));

@@ -318,23 +318,8 @@ impl DestClient {
 
     /// Runs `request`, which moves about `len` bytes unseen, with [`Backoff::for_commits`]. In a bucket
     /// the retries begin once more after a timeout that has struck this request alone.
-    pub fn retry<T, F>(
+    pub async fn retry<T, F>(
         &self,
-        action: &'static str,
-        key: &Path,
-        len: u64,
-        request: impl Fn() -> F,
-    ) -> impl Future<Output = Result<T>>
-    where
-        F: Future<Output = object_store::Result<T>>,
-    {
-        self.retry_with(!self.is_file_system(), action, key, len, request)
-    }
-
-    /// Like [`Self::retry`], but a timeout is final unless the retries `may_begin_again`.
-    pub async fn retry_with<T, F>(
-        &self,
-        mut may_begin_again: bool,
         action: &'static str,
         key: &Path,
         len: u64,
@@ -344,7 +329,7 @@ impl DestClient {
         F: Future<Output = object_store::Result<T>>,
     {
         let (patience, name) = (Patience::for_work_on(len), self.name(key));
-        let mut backoff = Backoff::for_commits();
+        let (mut backoff, mut may_begin_again) = (Backoff::for_commits(), !self.is_file_system());
         loop {
             // Boxed, or the futures of all callers would each hold a whole request.
             let cause =

@@ -29,6 +29,7 @@
 //!                kept/NUMBER                changed files that the result's deletion has kept
 //! __gridshift/new-ID/WRITER.KEY.0           in a bucket, an overwrite's file on its way to its key
 //! __gridshift/guard/BATCH                   in a bucket, keys at which a stalled write may still arrive
+//! __gridshift/refused/NUMBER                in a bucket, a receipt for delete markers that can never arrive
 //! __gridshift/pending/NUMBER.delete         in a bucket that deletes by name alone, a deletion
 //! __gridshift/trash-NUMBER/                 on a file system, a deleter's right to remove files
 //! ```
@@ -107,6 +108,11 @@ pub(crate) fn incoming(id: u64) -> Path {
 
 pub(crate) fn guards() -> Path {
     bookkeeping().join("guard")
+}
+
+/// The name is one that earlier releases [know](is_bookkeeping) too, so they delete it with the rest.
+pub(crate) fn receipts() -> Path {
+    bookkeeping().join("refused")
 }
 
 pub(crate) fn pending_records() -> Path {
