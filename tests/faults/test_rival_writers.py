@@ -44,7 +44,8 @@ def test_a_late_swap_does_not_undo_an_update_that_changed_nothing(s3, source):
     assert gs.open(s3.path(url)).sizes["time"] == 1
 
 
-def test_of_two_overwrites_that_have_both_staged_one_leaves_its_result(s3, source):
+@pytest.mark.parametrize("is_stopped", [True, False])
+def test_of_two_overwrites_that_have_both_staged_one_leaves_its_result(s3, source, is_stopped):
     gridshift("run", source, url := f"{s3.bucket()}/out.zarr", *MIN, env=s3.env)
     overwrite = ("run", source, url, *MAX, "--overwrite")
     upload_of_claim = rb"POST \S*/out.zarr/__gridshift/claim.json\?uploads"
@@ -64,13 +65,16 @@ def test_of_two_overwrites_that_have_both_staged_one_leaves_its_result(s3, sourc
         with start(*overwrite, env=has_deleted.node_env(), stderr=subprocess.PIPE) as loser:
             try:
                 has_deleted.wait_for_sender()
-                loser.terminate()  # It ends its last step, and does not start again afterwards.
+                if is_stopped:
+                    loser.terminate()  # It ends its last step, and does not start again afterwards.
                 has_staged.deliver()
                 winner.result()
             finally:
                 has_deleted.deliver()
-            assert loser.wait() == 1
-            assert "holds a new result by now" in loser.stderr.read()
+            errors = loser.stderr.read()
+            assert loser.wait() == is_stopped, errors
+            assert ("holds a new result by now" in errors) == is_stopped
+    gridshift("verify", url, env=s3.env)
     assert gs.open(s3.path(url)).t2m.equals(YEARS.max())
     assert not [file for file in files(s3.path(url)) if "/new-" in str(file)]
 
