@@ -68,6 +68,16 @@ def test_a_root_that_does_not_list_the_group_is_left_alone(cluster, source, root
     assert (root / "zarr.json").read_bytes() == before
 
 
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_a_refused_run_leaves_its_group_listed(cluster, source, tmp_path, zarr_format):
+    zarr.create_group(root := tmp_path / "archive.zarr", zarr_format=zarr_format)
+    run = (source, root / "daily", f"--zarr-format={zarr_format}")
+    cluster.run(*run, EARLY)
+    zarr.consolidate_metadata(root)
+    cluster.run(*run, status=2)
+    assert seen(root).equals(DATA.t2m[:4])
+
+
 def test_updates_of_several_groups_at_once_are_all_seen(cluster, source, root):
     for group in (groups := "abcd"):
         cluster.run(source, root / group, EARLY)

@@ -14,6 +14,9 @@ from gridshift.api.grouping import Resample
 from gridshift.climate.daily import days_of
 from gridshift.errors import RequestRefused
 
+_RUN_LENGTHS = ("longest_run", "count_in_runs")
+"""These give integers, which a partial period turns into floats. An update must keep the type."""
+
 
 class Periods:
     """The years, seasons or months of a `daily` array. With `skipna`, missing days are left out."""
@@ -55,8 +58,10 @@ class Periods:
     ) -> DataArray:
         """A `reduction` of daily `values`. With `has_gaps` they are missing wherever `daily` is."""
         values = values if has_gaps else self.with_gaps(values)
-        method = getattr(self.group(values), reduction)
-        return self._without_partial(method(skipna=self.skipna, **parameters))
+        result = getattr(self.group(values), reduction)(skipna=self.skipna, **parameters)
+        if reduction in _RUN_LENGTHS and not self.skipna:
+            result = result.astype(float)
+        return self._without_partial(result)
 
     def with_gaps(self, values: DataArray) -> DataArray:
         """`values`, which are missing wherever `daily` is, unless missing days are left out."""

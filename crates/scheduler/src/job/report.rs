@@ -54,10 +54,12 @@ impl Job {
                 format!("\n  No later job resumes this one, since {function} has no version.");
             failure.message = failure.message.clone().then(note);
         }
-        // The sub-shuffles of an update that DEST refuses are committed, but no reader sees them.
+        // The sub-shuffles of an update that is refused at its end are committed, but no reader sees them.
         let is_refused = self.record.claim.is_some_and(Claim::is_update)
             && self.uncommitted() == 0
-            && reason.failure.as_ref().is_some_and(|own| own.kind == FailureKind::DestConflict);
+            && reason.failure.as_ref().is_some_and(|own| {
+                matches!(own.kind, FailureKind::DestConflict | FailureKind::InsufficientResources)
+            });
         if is_refused {
             return reason.complete("All of the update has been computed.", status);
         }

@@ -195,9 +195,13 @@ impl Listing {
         let [old, new] = [&self.own, current].map(|copies| {
             copies.iter().filter(|(key, _)| !self.leaves_out(key)).collect::<Vec<_>>()
         });
+        // A `.zgroup` says nothing but the format, and zarr-python adds a field to its copy.
+        let is_group_marker = |key: &str| key.rsplit('/').next() == Some(v2::GROUP);
         self.has_group()
             && old.len() == new.len()
-            && old.iter().zip(new).all(|(old, new)| old.0 == new.0 && mean_the_same(old.1, new.1))
+            && old.iter().zip(new).all(|(old, new)| {
+                old.0 == new.0 && (is_group_marker(old.0) || mean_the_same(old.1, new.1))
+            })
     }
 
     /// Removes the group's copies, and notes that. Returns false if that was done before.
