@@ -8,7 +8,7 @@ import xarray as xr
 
 import gridshift as gs
 import support
-from gridshift import errors
+from gridshift import climate, errors
 from support.data.archives import weather, write
 from support.data.growing import visible
 
@@ -28,6 +28,10 @@ def copy(x):
 
 def encoded(**encoding):
     return lambda x: (copy(x), {"t2m": encoding})
+
+
+def uncompressed(length, steps=slice(None)):
+    return lambda x: (x[steps].chunk(time=length), {"t2m": {"compressors": None}})
 
 
 def months(x):
@@ -57,6 +61,13 @@ MISREAD = {
     "other units": (copy, lambda x: copy(x.assign_attrs(units="degC")), "units"),
     "another order": (square, lambda x: square(x).transpose("time", "lon", "lat"), "t2m"),
     "chunks of the same size": (copy, lambda x: x.chunk(time=200, lat=2), "other elements"),
+    "uncompressed chunks of another size": (uncompressed(100), uncompressed(300), "other elements"),
+    "a shift in an uncompressed chunk": (
+        uncompressed(-1),
+        uncompressed(-1, slice(9, None)),
+        "`time`",
+    ),
+    "a compressor": (uncompressed(100), copy, "other elements or bytes"),
     "another packing": (encoded(**PACKED), encoded(**PACKED | {"scale_factor": 0.02}), "scale"),
     "another fill value": (encoded(**PACKED), encoded(**PACKED | {"_FillValue": 0}), "(?i)fill"),
     "another type": (encoded(dtype="f4"), encoded(**PACKED | {"dtype": "i4"}), "would decode"),
@@ -66,6 +77,7 @@ SAFE = {
     "more years": (lambda x: yearly(x[:500]), yearly),
     "more steps in a chunk": (lambda x: copy(x[:450]), copy),
     "more steps in a group": (lambda x: months(x[:70]), lambda x: months(x[:100])),
+    "more uncompressed steps": (uncompressed(-1, slice(450)), uncompressed(-1)),
     "more cells": (lambda x: x[:, :2].chunk(lat=2, time=100), lambda x: x.chunk(lat=2, time=100)),
     "fewer years at the end": (yearly, lambda x: yearly(x[:730])),
     "a corrected flag": (copy, lambda x: copy(x.assign_coords(expver=("time", ["0001"] * 1460)))),
@@ -131,6 +143,84 @@ def test_keys_get_no_other_meaning_in_two_steps(update, tmp_path, between):
     with pytest.raises(errors.RequestRefused, match="opened it earlier"):
         update(lambda x: copy(x.assign_coords(time=later)), dest)
     assert update(copy, dest).t2m.equals(DATA.t2m)
+
+
+@pytest.mark.parametrize("chunks", [{"time": -1}, {"time": "year"}], ids=["series", "years"])
+def test_a_growing_result_forgets_none_of_its_readers(update, tmp_path, chunks):
+    def record_bytes():
+        return max(
+            len(path.read_bytes()) for path in dest.glob("__gridshift/*/revisions/*/contents.json")
+        )
+
+    sizes = []
+    update(lambda x: x[:100].chunk(chunks), dest := tmp_path / "out.zarr")
+    for steps in (101, 102, 103):
+        update(lambda x, steps=steps: x[:steps].chunk(chunks), dest)
+        sizes.append(record_bytes())
+    assert sizes[-1] < sizes[0] + 100
+    update(lambda x: x[:1100].chunk(chunks), dest)
+    for misread in (
+        lambda x: x[1:].chunk(time=101),
+        lambda x: x.chunk(time=202, lat=2),
+        lambda x: x.chunk(time=101).assign_attrs(units="degC"),
+    ):
+        with pytest.raises(errors.RequestRefused, match="opened it earlier"):
+            update(misread, dest)
+    assert update(lambda x: x.chunk(time=101), dest).t2m.equals(DATA.t2m)
+
+
+def test_an_update_is_refused_if_its_readers_cannot_all_be_recorded(update, tmp_path):
+    def flagged(x):
+        return months(x[:365].assign_attrs(flag_meanings="word " * 4000))
+
+    update(flagged, dest := tmp_path / "out.zarr")
+    with pytest.raises(errors.RequestRefused, match="cannot record all 12 arrays"):
+        update(lambda x: flagged(x).rename("other"), dest)
+
+
+@pytest.mark.parametrize(
+    "requests",
+    [
+        [lambda x, n=n: copy(x[:n]) for n in (450, 420, 420, 430, 410, 460)],
+        [lambda x, n=n: x[:n].chunk(time="year") for n in (1200, 1205, 1201, 1202, 1210)],
+        [lambda x, n=n: yearly(x[: 365 * n]) for n in (4, 3, 3, 2, 4)],
+        [
+            lambda x, n=n, rows=rows: x[:n, :rows].chunk(time=100, lat=2)
+            for n, rows in [(200, 4), (200, 2), (300, 2)]
+        ],
+    ],
+    ids=["steps", "groups", "years", "rows"],
+)
+def test_a_result_that_has_shrunk_is_updated_again(update, tmp_path, requests):
+    for request in requests:
+        result = update(request, tmp_path / "out.zarr", allow_loss=True)
+    assert result.equals(update(requests[-1], tmp_path / "fresh.zarr"))
+
+
+def test_chunks_may_be_gathered_in_shards_unless_a_reader_would_take_the_first(update, tmp_path):
+    shards = encoded(chunks=(100, 4, 6), shards=(200, 4, 6))
+    update(copy, dest := tmp_path / "blosc.zarr", codec="blosc")
+    with pytest.raises(errors.RequestRefused, match="other elements"):
+        update(shards, dest, codec="blosc")
+    update(copy, dest := tmp_path / "zstd.zarr", codec="zstd")
+    opened = xr.open_zarr(dest, chunks=None).t2m
+    assert update(shards, dest, codec="zstd").t2m.equals(DATA.t2m)
+    with pytest.raises(RuntimeError, match="Zstd"):
+        opened[100].load()
+
+
+@pytest.mark.parametrize(
+    "index",
+    [
+        lambda x: climate.cdd((x - 275).assign_attrs(units="mm/d")),
+        lambda x: climate.wsdi(x, slice("2001", "2002")),
+    ],
+    ids=["cdd", "wsdi"],
+)
+def test_an_index_keeps_its_type_as_a_year_ends(update, tmp_path, index):
+    for days in (1094, 1095, 1096):
+        result = update(lambda x, days=days: index(x[:days]), tmp_path / "out.zarr")
+    assert result.sizes["time"] == 4
 
 
 def test_the_advice_of_a_refusal_works(update, tmp_path):

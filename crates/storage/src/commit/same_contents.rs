@@ -19,8 +19,9 @@ use crate::{Error, Result};
 /// How much longer another job's record of the same contents may be, for each object that it lists.
 /// The record holds the objects' lengths, which change with the source's attributes.
 const CONTENTS_TOLERANCE_BYTES: u64 = 64;
-/// How much longer another job's provenance may be, which also depends on the source's attributes.
-const PROVENANCE_TOLERANCE_BYTES: u64 = 32 << 10;
+/// How much longer another job's provenance may be, which also depends on the source's attributes, and on
+/// what earlier updates have replaced.
+const PROVENANCE_TOLERANCE_BYTES: u64 = 256 << 10;
 
 impl Destination {
     /// Fails unless the result that has this `claim` has the labels in `metadata`.

@@ -10,9 +10,10 @@
 //! ```
 //!
 //! An update may retire an array, as by giving it other chunks, and a later one may use its keys again. So a
-//! result also records what the readers of its last retired arrays hold.
+//! result also records what the readers of its retired arrays hold. An update is refused if that record gets too large.
 
 mod chunk_layout;
+mod earlier_lengths;
 mod stored_array;
 
 use std::collections::BTreeMap;
@@ -25,17 +26,28 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use self::{
     chunk_layout::{ChunkLayout, Overlap},
+    earlier_lengths::EarlierLengths,
     stored_array::{LabelDigests, StoredArray, StoredArrays},
 };
 
-/// The most that a result records of retired arrays. A plain run tolerates 32 KiB more than its own provenance.
-const MAX_RETIRED_BYTES: usize = 24 << 10;
+/// The most that a result records of retired arrays. A plain run tolerates 256 KiB more than its own provenance.
+const MAX_RETIRED_BYTES: usize = 224 << 10;
+
+/// What a reader of an earlier revision may hold, and the result's own documents do not tell.
+#[derive(PartialEq, Serialize, Deserialize)]
+pub(crate) enum HeldArray {
+    /// Any of the result's own arrays, with fewer elements and chunks of another length.
+    Outgrown(EarlierLengths),
+    Retired(Box<OpenedArray>),
+}
 
 /// What a reader that has opened a result holds of one variable.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub(crate) struct HeldArray {
+pub(crate) struct OpenedArray {
     path: String,
     layout: ChunkLayout,
+    /// An axis, and the other lengths of chunks that readers may know along it.
+    lengths: Option<(usize, EarlierLengths)>,
     /// See [`StoredArray::meaning`].
     meaning: BTreeMap<String, Value>,
     shows_absence: bool,
@@ -51,15 +63,15 @@ struct HeldLabels {
     digest: Option<u64>,
 }
 
-/// Compares the `new` metadata and coordinates with those of `base`, the result in `dest`, and with the arrays
-/// that earlier updates have `retired`. Returns those that are retired afterwards, newest first.
+/// Compares the `new` metadata and coordinates with those of `base`, the result in `dest`, and with what its
+/// `earlier` readers hold. Returns what the updated result must record.
 pub(crate) fn check(
     dest: &Destination,
     base: &UpdateBase,
-    retired: Vec<HeldArray>,
+    earlier: Vec<HeldArray>,
     new: &[(String, Bytes)],
 ) -> Result<Vec<HeldArray>, Error> {
-    retired_after(base, retired, new).map_err(|misreading| Error::Occupied {
+    readers_after(base, earlier, new).map_err(|misreading| Error::Occupied {
         dest: dest.location().clone(),
         problem: format!(
             "is not updated, because a program that has opened it earlier {misreading:.800}\n  Nothing \
@@ -70,9 +82,9 @@ pub(crate) fn check(
 }
 
 /// Like [`check`]. The error says what a reader would misread.
-fn retired_after(
+fn readers_after(
     base: &UpdateBase,
-    retired: Vec<HeldArray>,
+    earlier: Vec<HeldArray>,
     new: &[(String, Bytes)],
 ) -> Result<Vec<HeldArray>, String> {
     let new_objects: BTreeMap<_, _> = new.iter().map(|(key, bytes)| (&**key, bytes)).collect();
@@ -85,24 +97,44 @@ fn retired_after(
     let old = StoredArrays::new(&documents.chain(coordinates).collect())?;
     let (new, digests) = (StoredArrays::new(&new_objects)?, &mut LabelDigests::default());
 
-    let mut still_held = Vec::new();
-    for array in old.variables() {
-        let in_common = HeldArray::new(array, &old, Some(&new), digests);
-        if in_common.compare(&new, digests)? == Fate::Retired {
-            still_held.push(HeldArray::new(array, &old, None, digests));
-        }
-    }
-    for held in retired {
-        if !still_held.contains(&held) && held.compare(&new, digests)? == Fate::Retired {
-            still_held.push(held);
-        }
-    }
-    let mut bytes = 0;
-    still_held.retain(|held| {
-        bytes += serde_json::to_vec(held).map_or(0, |text| text.len());
-        bytes <= MAX_RETIRED_BYTES
+    let lengths = earlier.iter().find_map(|held| match held {
+        HeldArray::Outgrown(lengths) => Some(lengths),
+        HeldArray::Retired(_) => None,
     });
-    Ok(still_held)
+    let (mut lengths_after, mut after) = (lengths.cloned(), Vec::new());
+    for array in old.variables() {
+        let in_common = OpenedArray::new((array, lengths), &old, Some(&new), digests);
+        if in_common.compare([&old, &new], digests)? == Fate::Retired
+            && !in_common.add_if_outgrown(&mut lengths_after, [&old, &new], digests)
+        {
+            let whole = OpenedArray::new((array, lengths), &old, None, digests);
+            after.push(HeldArray::Retired(whole.into()));
+        }
+    }
+    for held in earlier {
+        if let HeldArray::Retired(array) = &held
+            && !after.contains(&held)
+            && array.compare([&old, &new], digests)? == Fate::Retired
+        {
+            after.push(held);
+        }
+    }
+    let count = after.len();
+    after.extend(lengths_after.map(HeldArray::Outgrown));
+    if serde_json::to_vec(&after).expect("it is plain data").len() > MAX_RETIRED_BYTES {
+        return Err(format!(
+            "could be misled later: the result cannot record all {count} arrays that its updates remove or rechunk"
+        ));
+    }
+    Ok(after)
+}
+
+/// The part of `shape` that `coordinate` has.
+fn common_shape(mut shape: Vec<u64>, coordinate: &StoredArray) -> Vec<u64> {
+    for (len, other_len) in shape.iter_mut().zip(&coordinate.layout.shape) {
+        *len = (*len).min(*other_len);
+    }
+    shape
 }
 
 /// What becomes of an array that no reader would misread.
@@ -114,10 +146,10 @@ enum Fate {
     Retired,
 }
 
-impl HeldArray {
+impl OpenedArray {
     /// The variable `array` of `result`. Labels that a shorter coordinate in `successor` lacks are left out.
     fn new(
-        array: &StoredArray,
+        (array, lengths): (&StoredArray, Option<&EarlierLengths>),
         result: &StoredArrays,
         successor: Option<&StoredArrays>,
         digests: &mut LabelDigests,
@@ -130,35 +162,98 @@ impl HeldArray {
         let descriptions = descriptions.map(|own| (own, vec![0; own.layout.shape.len()]));
         let held_labels = |(coordinate, mut shape): (&StoredArray, Vec<u64>)| {
             if let Some(next) = next_of(coordinate) {
-                for (len, next_len) in shape.iter_mut().zip(&next.layout.shape) {
-                    *len = (*len).min(*next_len);
-                }
+                shape = common_shape(shape, next);
             }
             let digest = digests.of(coordinate, &shape);
             HeldLabels { path: coordinate.path.clone(), shape, digest }
         };
+        let lengths = lengths.filter(|_| array.layout.compressor.is_some());
         Self {
             path: array.path.clone(),
             layout: array.layout.clone(),
+            lengths: lengths.and_then(|own| Some((array.axis_of(&own.dim)?, own.clone()))),
             meaning: array.meaning(),
             shows_absence: array.shows_absence(),
             labels: labels.chain(descriptions).map(held_labels).collect(),
         }
     }
 
-    /// What becomes of the array in the `new` result. The error says what its reader would misread.
-    fn compare(&self, new: &StoredArrays, digests: &mut LabelDigests) -> Result<Fate, String> {
+    /// Whether a reader of another length may decode a chunk of `successor`.
+    fn may_decode_at_other_length(&self, successor: &StoredArray) -> bool {
+        let decodes = |(axis, lengths): &(usize, EarlierLengths)| {
+            lengths.may_decode(&self.layout, &successor.layout, *axis)
+        };
+        self.lengths.as_ref().is_some_and(decodes)
+    }
+
+    /// Whether `successor` must have the encoding and the labels of this array.
+    fn shares_chunks_with(&self, successor: &StoredArray) -> bool {
+        self.layout.overlap(&successor.layout).has_same_chunk
+            || self.may_decode_at_other_length(successor)
+    }
+
+    /// Adds this array's chunks to `lengths`, if its successor differs from it only by those and by more elements.
+    fn add_if_outgrown(
+        &self,
+        lengths: &mut Option<EarlierLengths>,
+        [old, new]: [&StoredArrays; 2],
+        digests: &mut LabelDigests,
+    ) -> bool {
+        let Some(successor) = new.get(&self.path) else { return false };
+        let (ours, theirs) = (&self.layout, &successor.layout);
+        let sizes = || ours.shape.iter().zip(&theirs.shape);
+        let grown = sizes().zip(&successor.dims).find(|((len, new_len), _)| len < new_len);
+        let Some(mut wider) = lengths.clone().or(grown.map(|(_, dim)| EarlierLengths::along(dim)))
+        else {
+            return false;
+        };
+        let Some(axis) = successor.axis_of(&wider.dim) else { return false };
+        let is_outgrown = ours.compressor.is_some()
+            && sizes().all(|(len, new_len)| len <= new_len)
+            && wider.are_alike(ours, theirs, axis)
+            && self.check_meaning(successor, [old, new], digests).is_ok();
+        if is_outgrown {
+            wider.add(ours, theirs, axis);
+            *lengths = Some(wider);
+        }
+        is_outgrown
+    }
+
+    /// What becomes of the array as the `old` result becomes the `new` one. The error says what its reader would
+    /// misread.
+    fn compare(
+        &self,
+        [old, new]: [&StoredArrays; 2],
+        digests: &mut LabelDigests,
+    ) -> Result<Fate, String> {
         let (path, successor) = (&self.path, new.get(&self.path));
         let overlap = successor.map_or(Overlap::NONE, |own| self.layout.overlap(&own.layout));
         if overlap.loses_elements && !self.shows_absence {
             return Err(format!("would read the chunks that `{path}` loses as its fill value"));
         }
-        if overlap.has_moved_chunk {
-            return Err(format!("would read chunks of `{path}` that hold other elements"));
+        let Some(successor) = successor else { return Ok(Fate::Retired) };
+        let is_alike = self.lengths.as_ref().is_none_or(|(axis, lengths)| {
+            lengths.are_alike(&self.layout, &successor.layout, *axis)
+        });
+        if overlap.has_moved_chunk || !is_alike && self.may_decode_at_other_length(successor) {
+            return Err(format!("would read chunks of `{path}` that hold other elements or bytes"));
         }
-        let Some(successor) = successor.filter(|_| overlap.has_same_chunk) else {
+        if !self.shares_chunks_with(successor) {
             return Ok(Fate::Retired);
-        };
+        }
+        self.check_meaning(successor, [old, new], digests)?;
+        let is_continued = is_alike && !overlap.loses_elements && !overlap.has_undecodable_chunk;
+        Ok(if is_continued { Fate::Continued } else { Fate::Retired })
+    }
+
+    /// Fails unless `successor`, in the `new` result, has the encoding and the labels of this array.
+    fn check_meaning(
+        &self,
+        successor: &StoredArray,
+        [old, new]: [&StoredArrays; 2],
+        digests: &mut LabelDigests,
+    ) -> Result<(), String> {
+        let path = &self.path;
         let mut meaning = successor.meaning();
         // A reader that knows no units is not misled by them, unless they turn numbers into times.
         if !self.meaning.contains_key("units") && !successor.holds_times() {
@@ -175,17 +270,21 @@ impl HeldArray {
             }
         }
         for HeldLabels { path: coordinate, shape, digest } in &self.labels {
-            let now = new.get(coordinate).and_then(|own| digests.of(own, shape));
             if digest.is_none() {
                 return Err(format!(
                     "may hold other labels, since a chunk of `{coordinate}` is lost"
                 ));
             }
-            if now != *digest {
+            let common = new.get(coordinate).map(|own| common_shape(shape.clone(), own));
+            let [before, now] =
+                [old, new].map(|result| digests.of(result.get(coordinate)?, common.as_ref()?));
+            // A digest says nothing of fewer labels. But the last update has compared those of the old result.
+            let was_compared = || old.get(path).is_some_and(|own| self.shares_chunks_with(own));
+            let is_shorter = common.as_ref().is_some_and(|own| own != shape);
+            if now != *digest && !(is_shorter && now.is_some() && now == before && was_compared()) {
                 return Err(format!("would read `{path}` under the earlier `{coordinate}`"));
             }
         }
-        let is_retired = overlap.loses_elements || overlap.has_undecodable_chunk;
-        Ok(if is_retired { Fate::Retired } else { Fate::Continued })
+        Ok(())
     }
 }

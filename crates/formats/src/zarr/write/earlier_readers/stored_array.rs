@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use gridshift_grid::{Labels, index::product};
+use gridshift_grid::{Labels, Times};
 use gridshift_storage::{key_in, panics};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -60,7 +60,7 @@ pub(super) struct StoredArray {
     pub layout: ChunkLayout,
     document: Value,
     attributes: Attributes,
-    dims: Vec<String>,
+    pub dims: Vec<String>,
     /// Its store holds the chunks of a coordinate.
     array: Array<MemoryStore>,
     /// A hash of the document and the chunks. `None` if it is no coordinate, or has lost a chunk.
@@ -115,6 +115,10 @@ impl StoredArray {
         self.path.rsplit_once('/').unwrap_or(("", &self.path))
     }
 
+    pub fn axis_of(&self, dim: &str) -> Option<usize> {
+        self.dims.iter().position(|own| own == dim)
+    }
+
     fn is_v2(&self) -> bool {
         self.document.get("dtype").is_some()
     }
@@ -152,10 +156,9 @@ impl StoredArray {
         let fields = fields.filter(|(name, _)| !LAYOUT_FIELDS.contains(&name.as_str()));
         let mut meaning: BTreeMap<_, _> =
             fields.chain(attributes).map(|(name, value)| (name.clone(), value.clone())).collect();
-        let (shard, codecs) = chunk_codecs(&self.document);
+        let (_, codecs) = chunk_codecs(&self.document);
         let rearranging = codecs.iter().filter(|codec| !is_compressor(codec));
         meaning.insert("codecs".into(), rearranging.cloned().collect());
-        meaning.insert("chunk_shape".into(), shard["chunk_shape"].clone());
         // NaN is missing whether or not it is declared to be.
         let is_nan = |value| StoredNumber::parse(value).is_some_and(|own| own.float().is_nan());
         for mask in ["_FillValue", "missing_value"] {
@@ -205,6 +208,7 @@ impl StoredArray {
 
     /// A hash of the first elements of a coordinate, which have this `shape`. xarray reads an index at once, so
     /// its labels count. It reads other numbers later, with the document that it holds, so their bytes count.
+    /// Evenly spaced times have the same hash, however many there are.
     fn label_digest(&self, shape: &[u64]) -> Option<u64> {
         let (values, mut hash) = (self.values(shape)?, Xxh3::new());
         let mut add = |value: &Value| {
@@ -215,8 +219,12 @@ impl StoredArray {
         match is_decoded.then(|| self.labels(values.clone())).flatten() {
             Some(Labels::Times(times)) => {
                 // The same instants are other dates in another calendar.
-                add(&json!(times.count().checked_sub(1).map(|last| times.label(last))));
-                for at in 0..times.count() {
+                let calendar = self.attributes.get("calendar").and_then(Value::as_str);
+                add(&json!(Times::days_since_1970([2101, 1, 1], calendar.unwrap_or("standard"))));
+                let step = |at| times.nanos_since_1970(at) - times.nanos_since_1970(at - 1);
+                let is_even = (2..times.count()).all(|at| step(at) == step(1));
+                add(&json!((times.count() > 0).then(|| times.label(0))));
+                for at in 0..if is_even { times.count().min(2) } else { times.count() } {
                     hash.update(&times.nanos_since_1970(at).to_le_bytes());
                 }
             }
@@ -281,6 +289,7 @@ fn layout_of(document: &Value, array: &Array<MemoryStore>) -> Option<ChunkLayout
     let (shard, codecs) = chunk_codecs(document);
     let compressor = codecs.iter().rfind(|codec| is_compressor(codec));
     let compressor = compressor.map_or(&document["compressor"]["id"], |codec| &codec["name"]);
+    let order = codecs.first().map(|codec| &codec["configuration"]["order"][0]);
     Some(ChunkLayout {
         first_key: array.chunk_key(&origin).to_string(),
         shape: array.shape().into(),
@@ -290,8 +299,9 @@ fn layout_of(document: &Value, array: &Array<MemoryStore>) -> Option<ChunkLayout
             .enumerate()
             .map(edges_along)
             .collect::<Option<_>>()?,
-        inner_elements: Vec::<u64>::deserialize(&shard["chunk_shape"]).ok().map(product),
+        inner: Vec::deserialize(&shard["chunk_shape"]).ok(),
         element_bytes: array.data_type().fixed_size().unwrap_or(0) as u64,
+        outer_axis: order.and_then(Value::as_u64).unwrap_or(0) as usize,
         compressor: compressor.as_str().map(String::from),
     })
 }
