@@ -13,6 +13,8 @@ Subsystem: Sources that change, resuming and upgrades
 | Always wait a full tick | On Lustre that is 1 or 2 s for every small job. |
 | **20 ms always, and a whole second once for each newer stamp that a process sees** | Chosen. |
 
+A network file system is any that is not on a list of local ones. A list of the remote kinds left out sshfs, GlusterFS, WekaFS and others, as a second reader found.
+
 **Cost.** Nothing on local disks and in buckets. On a network file system, the listing no longer overlaps the first reads, and 20 ms are added. With whole seconds, a process waits 1 or 2 s when it first sees an archive's newest file. Nothing is read twice, and all stays cached. None of this was measured on a real server.
 
 **What stays.**

@@ -31,11 +31,16 @@ pub fn has_local_locks(path: &Path) -> bool {
     })
 }
 
-/// Whether `path` is on a network file system.
+/// Whether another machine's clock may stamp the files at `path`.
 pub(crate) fn is_on_file_server(path: &Path) -> bool {
-    is_mounted(path, |kind, _| {
-        ["nfs", "nfs4", "cifs", "smb3", "lustre", "gpfs", "beegfs", "ceph"].contains(&kind)
-    })
+    is_mounted(path, may_be_remote)
+}
+
+/// True for every `kind` of file system that is not known to be local, since new network file systems keep coming.
+fn may_be_remote(kind: &str, _: &[&str]) -> bool {
+    const LOCAL: &str = "bcachefs btrfs erofs exfat ext2 ext3 ext4 f2fs iso9660 jfs ntfs3 overlay \
+                         ramfs rootfs squashfs tmpfs vfat xfs zfs";
+    !LOCAL.split(' ').any(|local| local == kind)
 }
 
 fn caches_absent_names(kind: &str, options: &[&str]) -> bool {
@@ -81,6 +86,14 @@ fn is_mounted_in(mounts: &str, path: impl FnOnce() -> PathBuf, condition: Condit
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_unknown_file_system_counts_as_a_file_server() {
+        let mounts = "/dev/a / ext4 rw 0 0\nhost:/x /a fuse.sshfs rw 0 0\n/dev/b /a/b xfs rw 0 0";
+        for (path, is_remote) in [("/in", false), ("/a/in", true), ("/a/b/in", false)] {
+            assert_eq!(is_mounted_in(mounts, || path.into(), may_be_remote), is_remote, "{path}");
+        }
+    }
 
     #[test]
     fn nfs_must_not_cache_absent_names() {
