@@ -215,16 +215,40 @@ async fn answers(bucket: &dyn ObjectStore, key: &Path) -> bool {
     matches!(bucket.head(key).await, Ok(_) | Err(object_store::Error::NotFound { .. }))
 }
 
-/// Whether the request about `key` that has ended with `error` has timed out, although `bucket` answers
-/// others. Its wait has used up the time for retries, but another try will probably succeed (journal 3922).
-pub(crate) async fn was_lost_alone(
-    bucket: &dyn ObjectStore,
-    key: &Path,
-    error: &object_store::Error,
-) -> bool {
+/// Whether `bucket` answers a request of its own about `key` in time.
+async fn shows_life(bucket: &dyn ObjectStore, key: &Path) -> bool {
     // The root of a store may be the bucket itself, which is no object.
     let key = if key.is_root() { &Path::from(BOOKKEEPING) } else { key };
-    is_timeout(error) && timeout(SIGN_OF_LIFE_TIMEOUT, answers(bucket, key)).await == Ok(true)
+    timeout(SIGN_OF_LIFE_TIMEOUT, answers(bucket, key)).await == Ok(true)
+}
+
+/// Whether the request about `key` that has ended with `error` has timed out, although `bucket` answers
+/// others. Its wait has used up the time for retries, but another try will probably succeed (journal 3922).
+async fn was_lost_alone(bucket: &dyn ObjectStore, key: &Path, error: &object_store::Error) -> bool {
+    is_timeout(error) && shows_life(bucket, key).await
+}
+
+/// Awaits `request`, and also returns whether it [`was_lost_alone`]. The bucket is asked during the last
+/// seconds of the usual wait, so that a silent one is given up no later than it would be without the question.
+pub(crate) async fn noting_lone_loss<T>(
+    bucket: &dyn ObjectStore,
+    key: &Path,
+    mut request: impl Future<Output = object_store::Result<T>> + Unpin,
+) -> (object_store::Result<T>, bool) {
+    let ask_after = Patience::USUAL.silence.saturating_sub(SIGN_OF_LIFE_TIMEOUT);
+    match timeout(ask_after, &mut request).await {
+        Ok(Ok(answer)) => (Ok(answer), false),
+        Ok(Err(error)) => {
+            let is_alone = was_lost_alone(bucket, key, &error).boxed().await;
+            (Err(error), is_alone)
+        }
+        Err(_) => {
+            let (outcome, is_alive) =
+                tokio::join!(biased; request, shows_life(bucket, key).boxed());
+            let is_alone = is_alive && outcome.as_ref().is_err_and(is_timeout);
+            (outcome, is_alone)
+        }
+    }
 }
 
 /// Writes a small object outside the commit protocol, and once more if the request alone got no answer.

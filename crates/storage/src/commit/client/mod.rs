@@ -31,7 +31,7 @@ use crate::{
     multipart::unseen_bytes,
     read::bulk_stat::bulk_stat,
     remote::PlainWrites,
-    retry::{Patience, was_lost_alone, with_deadline, within},
+    retry::{Patience, noting_lone_loss, with_deadline, within},
 };
 
 /// How many requests one step of the commit protocol keeps in flight to DEST.
@@ -332,12 +332,17 @@ impl DestClient {
         let (mut backoff, mut may_begin_again) = (Backoff::for_commits(), !self.is_file_system());
         loop {
             // Boxed, or the futures of all callers would each hold a whole request.
-            let cause =
-                match within(patience, &name, &mut backoff.waited, Box::pin(request())).await {
-                    Ok(answer) => return Ok(answer),
-                    Err(cause) => Box::new(cause),
-                };
-            if may_begin_again && Box::pin(was_lost_alone(&*self.store, key, &cause)).await {
+            let sent = Box::pin(within(patience, &name, &mut backoff.waited, Box::pin(request())));
+            let (outcome, was_lost_alone) = if may_begin_again {
+                noting_lone_loss(&*self.store, key, sent).await
+            } else {
+                (sent.await, false)
+            };
+            let cause = match outcome {
+                Ok(answer) => return Ok(answer),
+                Err(cause) => Box::new(cause),
+            };
+            if was_lost_alone {
                 (backoff, may_begin_again) = (Backoff::for_commits(), false);
             }
             backoff.wait_after(Error::Store { action, object: name.to_string(), cause }).await?;
