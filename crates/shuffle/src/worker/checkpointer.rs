@@ -290,8 +290,14 @@ impl Checkpointer {
         }
         let patience = limits.deadline.max(Instant::now() + context.worker.timeouts.peer());
         let asking = async {
-            let is_wanted = checkpoints.folder.is_wanted().await?;
-            Result::<_>::Ok(if is_wanted { Some(self.listed_versions().await) } else { None })
+            // The leader may commit without this member, and then never sends it the versions.
+            while checkpoints.folder.is_wanted().await? {
+                let listing = timeout(context.worker.timeouts.peer(), self.listed_versions());
+                if let Ok(versions) = listing.await {
+                    return Result::<_>::Ok(Some(versions));
+                }
+            }
+            Ok(None)
         };
         let versions = match timeout_at(patience, Box::pin(asking)).await {
             Ok(Ok(Some(versions))) => versions,
