@@ -160,7 +160,7 @@ impl Inputs<'_> {
                 let tiles = task.sub_shuffle.tiles_of(number).count() as u64;
                 element_hash(task, number, decoded).wrapping_mul(tiles)
             };
-            let (hash, version) = self.read_again(number, None, hash).await?;
+            let (hash, version) = self.read_again(number, None, false, hash).await?;
             sum = sum.wrapping_add(hash);
             versions.push(version);
         }
@@ -169,11 +169,12 @@ impl Inputs<'_> {
 
     /// Returns what `measure` makes of the elements of the input `number`, and the version that was read.
     /// The source counts missing values in the map's region `counted`.
-    /// A child decodes them, since nothing would trace a crash here to its input.
+    /// A child decodes them unless the input `is_trusted`, since nothing would trace a crash here to its input.
     pub(super) async fn read_again<T: Send + 'static>(
         &self,
         number: u32,
         counted: Option<Region>,
+        is_trusted: bool,
         measure: impl FnOnce(&Task, InputRead, &[u8]) -> T + Send + 'static,
     ) -> Result<(T, Version), Outcome> {
         let (task, budgets) = (self.task.clone(), &self.worker.budgets);
@@ -197,15 +198,13 @@ impl Inputs<'_> {
             let (inputs, limits) = ([task.sub_shuffle.input(number)], FetchLimits::default());
             let (into, work) = ((&mut *decoded, stride as usize), (&mut vec![], &mut vec![]));
             let buffers = source.fetch_for_read(&inputs, None, into, work, limits)?;
-            sources
-                .read_in_child(
-                    &*source,
-                    &|| task.encode_for_child(since),
-                    &inputs,
-                    buffers,
-                    counted.as_ref(),
-                )
-                .map(|reads| (measure(&task, reads[0], &decoded), reads[0].version))
+            let reads = if is_trusted {
+                source.read_and_count(&inputs, buffers, counted.as_ref())
+            } else {
+                let encode_task = || task.encode_for_child(since);
+                sources.read_in_child(&*source, &encode_task, &inputs, buffers, counted.as_ref())
+            };
+            reads.map(|reads| (measure(&task, reads[0], &decoded), reads[0].version))
         };
         Ok(self.scope.blocking(read).await?)
     }

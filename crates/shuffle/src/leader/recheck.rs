@@ -37,6 +37,8 @@ pub struct Recheck {
     pub question: Question,
     /// Files that have changed since then are not yet at rest.
     pub recent_since: RecentSince,
+    /// Whether a user may have written the input, so that only a child process may decode it.
+    pub has_untrusted_input: bool,
 }
 
 impl Rpc for Recheck {
@@ -58,7 +60,7 @@ impl Recheck {
                     inputs.check_metadata().await.map(|()| Recount::of(manifest))
                 }
                 Question::Recount(numbers, region) => {
-                    Box::pin(inputs.recount(region, numbers)).await
+                    Box::pin(inputs.recount(region, numbers, !self.has_untrusted_input)).await
                 }
             }
         });

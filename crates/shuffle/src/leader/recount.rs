@@ -101,11 +101,13 @@ impl Inputs<'_> {
         Ok(Some(each.try_fold(0, |sum, more| async move { Ok(sum + more) }).await?))
     }
 
-    /// Reads `inputs`, and counts their elements in `region`.
+    /// Reads `inputs`, and counts their elements in `region`. Readers have decoded each of them before, so
+    /// those of an input that `is_trusted` get no child process, which costs more than a small chunk.
     pub(super) async fn recount(
         &self,
         region: &Region,
         inputs: &[u32],
+        is_trusted: bool,
     ) -> Result<Recount, Outcome> {
         let absent = self.absent_elements(region, inputs.iter().copied()).await?.unwrap_or(0);
         let mut sum = Recount { absent, ..Recount::default() };
@@ -127,7 +129,7 @@ impl Inputs<'_> {
                 };
                 Recount { valid, stored_missing, ..Recount::default() }
             };
-            sum = sum + self.read_again(number, Some(counted), count).await?.0;
+            sum = sum + self.read_again(number, Some(counted), is_trusted, count).await?.0;
         }
         Ok(sum)
     }

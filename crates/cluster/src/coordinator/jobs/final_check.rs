@@ -95,6 +95,7 @@ impl FinalCheck {
             task: self.context.scope.blocking(move || plan.task_at(index)).await,
             question,
             recent_since: RecentSince::ago(self.settle_time),
+            has_untrusted_input: job.record().has_untrusted_input,
         };
         let (mut tries, began) = (0, Instant::now());
         loop {

@@ -38,7 +38,7 @@ pub struct Manifest {
     #[serde(default)]
     pub may_have_filled: bool,
     /// The elements of the input chunks that were absent. It is recorded where those may have been counted as valid.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default)]
     pub absent_elements: Option<u64>,
     /// The input's values before any formula. 0.8.0 did not count them.
     #[serde(default)]
