@@ -36,21 +36,25 @@ class Archive:
         return self._write(start, self._end, append_dim="time")
 
     def correct(self) -> slice:
-        """Gives one of the last 24 months new values, and returns its dates."""
+        """Gives one of the last 24 months new values, and returns its dates. Its gaps stay where
+        they are, since an update refuses to lose a value."""
         start = self._end - self._months(1, 25)
-        return self._write(start, start + pd.DateOffset(months=1), region="auto")
+        end = start + pd.DateOffset(months=1)
+        stored = opened(xr, self.folder / "live").sel(time=slice(start, end - pd.Timedelta("1h")))
+        return self._write(start, end, stored.isnull().values, region="auto")
 
     def _months(self, *bounds: int) -> pd.DateOffset:
         return pd.DateOffset(months=int(self._rng.integers(*bounds)))
 
-    def _write(self, start, end, **where) -> slice:
-        self._values(start, end).to_zarr(self.folder / "live", consolidated=False, **where)
+    def _write(self, start, end, gaps=None, **where) -> slice:
+        self._values(start, end, gaps).to_zarr(self.folder / "live", consolidated=False, **where)
         return slice(start, end - pd.Timedelta("1h"))
 
-    def _values(self, start, end) -> xr.Dataset:
+    def _values(self, start, end, gaps=None) -> xr.Dataset:
         labels = {"time": pd.date_range(start, end, freq="3h", inclusive="left"), **GRID}
         values = self._rng.normal(280, 10, tuple(map(len, labels.values()))).astype("f4")
-        values[self._rng.random(values.shape) < 0.01] = np.nan
+        drawn = self._rng.random(values.shape) < 0.01
+        values[drawn if gaps is None else gaps] = np.nan
         return xr.Dataset({"t2m": (tuple(labels), values, {"units": "K"})}, labels)
 
 
