@@ -143,6 +143,8 @@ Then run `python journal/index.py`.
 - [3881](3881-the-units-of-a-functions-result.md) A function's result has only the units that the function states
 - [3882](3882-files-that-a-function-reads-on-the-nodes.md) A node fails a function that reads a file outside its identity
 - [3883](3883-functions-declare-what-they-need.md) `per_cell=True` and `setup=` replace the tests that guessed them
+- [4020](4020-all-outputs-of-a-call-are-one-operator.md) All outputs of one call are one operator
+- [4021](4021-listings-programs-and-the-network.md) The watch on a function's reads covers listings, programs and the network
 
 **Measurements and checks**
 
@@ -190,6 +192,7 @@ Then run `python journal/index.py`.
 - [1644](1644-grib-names-grids-and-valid-times.md) GRIB names, grids and valid times
 - [1741](1741-files-alternate-only-if-they-hold-instants.md) Files alternate only if they say that they hold instants
 - [3840](3840-every-seam-between-files-is-checked.md) Every seam between files is checked
+- [4040](4040-what-a-tester-found-at-the-seams.md) Gaps and omissions that the first fixes left
 
 **Measurements and checks**
 
@@ -303,6 +306,7 @@ Then run `python journal/index.py`.
 - [180](180-the-slowest-waits-again.md) Forty users measured again: the discount for cached input counted twice
 - [1442](1442-harder-days.md) Harder days
 - [1820](1820-the-benchmarks-store-was-the-limit.md) In a burst, the benchmark's own store was the limit
+- [3990](3990-a-busy-day-on-real-chunks.md) A busy day on ERA5's chunks, with each wait over its own ideal
 
 ## Caches and reuse
 
@@ -353,6 +357,7 @@ Then run `python journal/index.py`.
 - [3900](3900-verify-compares-values-in-a-repository.md) `verify` compares the values of a repository, and an edit records what it builds on
 - [3901](3901-no-head-is-removed-unseen.md) No head of a repository is removed unseen
 - [3921](3921-a-409-is-no-lost-race.md) A 409 is no lost race
+- [4061](4061-two-more-ways-to-miss-another-programs-change.md) Copied metadata, and what a third writer made us forget
 
 **Measurements and checks**
 
@@ -366,9 +371,11 @@ Then run `python journal/index.py`.
 - [1740](1740-an-update-drops-only-what-can-be-computed-again.md) An update drops only what its source could give again
 - [3800](3800-an-update-compares-what-it-replaces.md) An update compares what it replaces
 - [3801](3801-a-growing-period-hides-no-loss.md) A growing period hides no loss
+- [3802](3802-input-values-are-counted-before-any-formula.md) Input values are counted before any formula
 - [3820](3820-an-update-gives-no-key-another-meaning.md) An update of plain Zarr gives no key another meaning
 - [3821](3821-a-root-lists-a-group-truly-or-not-at-all.md) A consolidated root lists a group truly, or not at all
 - [3823](3823-an-update-takes-only-its-own-manifests.md) An update takes only the manifests that its own job has written
+- [4000](4000-a-result-forgets-no-earlier-reader.md) A result forgets no earlier reader
 
 ## Deleting and overwriting
 
@@ -391,6 +398,7 @@ Then run `python journal/index.py`.
 - [1927](1927-gcs-publishes-by-renaming.md) GCS publishes by renaming
 - [3822](3822-a-guard-does-not-expire.md) The guard of a stalled deletion does not expire
 - [3923](3923-an-overwrite-repeated-after-sigterm.md) An overwrite that is repeated just after SIGTERM
+- [3924](3924-a-receipt-for-each-aborted-marker.md) An aborted marker gets a receipt
 
 **Measurements and checks**
 
@@ -442,6 +450,7 @@ Then run `python journal/index.py`.
 - [741](741-which-nodes-a-store-answers.md) Probing which nodes can reach a store (**partly superseded by [952](bugs/952-time-lost-on-sick-nodes.md)**)
 - [1362](1362-nodes-do-not-yet-report-their-stores.md) Nodes do not yet report which stores they can reach (**superseded by [1800](1800-nodes-report-silent-stores.md)**)
 - [3922](3922-one-timeout-and-why-azurite-stalled.md) One timeout no longer ends a job, and why Azurite stalled
+- [3925](3925-renewals-conflicts-and-timeouts-at-every-request.md) Renewals, conflicts and timeouts at every kind of request
 
 ## Security, permissions and credentials
 
@@ -494,6 +503,8 @@ Then run `python journal/index.py`.
 - [3940](3940-where-the-time-of-make-test-goes.md) Where the time of `make test` goes
 - [3941](3941-make-check-follows-the-change.md) `make check` follows the change
 - [3942](3942-a-check-that-had-a-case-by-luck.md) A check that had a case only by luck
+- [3961](3961-what-a-release-leaves-of-each-write.md) Recording what a release leaves of each write
+- [3980](3980-every-fault-at-every-request.md) Every fault at every request that changes DEST
 
 **Measurements and checks**
 
@@ -531,3 +542,4 @@ Then run `python journal/index.py`.
 - [3300](3300-further-changed-tests-and-closures-read-again.md) Further changes to tests, and closed bugs, read again
 - [3570](3570-new-seeds-before-0-8-0.md) New seeds of the simulation before 0.8.0
 - [3700](3700-changed-tests-of-the-release-read-again.md) The last changes to tests before 0.8.0, read again
+- [4060](4060-a-second-reading-of-limits-and-tests.md) A second reading of the limits, and of the changed tests

@@ -226,6 +226,7 @@ The design decisions are in [the journal](../README.md).
 - [3060](3060-cached-was-taken-for-a-setting.md) A module's `__cached__` was taken for a setting
 - [3061](3061-the-rest-of-the-checks-of-functions.md) `reduce` missed a function that fills a rare gap from other cells
 - [3486](3486-replicates-of-a-random-function.md) All replicates of a random function were the same
+- [4022](4022-units-that-passed-through-a-function.md) Units passed through arithmetic inside `map_blocks`
 
 ## Zarr, codecs and CF conventions
 
@@ -601,6 +602,8 @@ The design decisions are in [the journal](../README.md).
 - [3451](3451-a-repeated-deletion-destroyed-a-later-commit.md) A repeated deletion destroyed what another program had committed since
 - [3452](3452-delete-refused-a-repository-of-gridshifts-alone.md) `delete` refused a repository that only Gridshift had written
 - [3453](3453-an-edit-of-a-group-ignored-inherited-labels.md) An edit of a group ignored the labels that it inherits
+- [3981](3981-what-the-sweep-of-dest-found.md) What the first sweep of DEST found
+- [4001](4001-two-daily-routines-that-were-disturbed.md) Two daily routines that the new checks disturbed
 
 ## Deleting and overwriting
 
