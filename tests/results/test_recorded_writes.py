@@ -20,7 +20,6 @@ from support.data.recorded_writes import (
     FORMATS,
     GRID,
     RECORDS,
-    SEED,
     WRITES,
     maxima,
     recorded,
@@ -105,7 +104,11 @@ def opens_whole_or_not_at_all(state: State):
 def test_it_is_finished_and_takes_an_update_an_append_and_a_deletion(state):
     opens_whole_or_not_at_all(state)
 
-    if state.moment != "finished":
+    if (state.kind, state.name, state.moment) == ("append", "v3.icechunk", "applied"):
+        # That commit is the whole append, so the repeat finds its labels there.
+        with pytest.raises(gs.RequestRefused, match="would repeat"):
+            state.write.change(state.dest, state.how)
+    elif state.moment != "finished":
         # A plain run does not resume what a release with other answers has begun.
         mode = {"mode": "update"} if state.kind == "run" else {}
         state.write.change(state.dest, state.how | mode)
@@ -116,14 +119,14 @@ def test_it_is_finished_and_takes_an_update_an_append_and_a_deletion(state):
     state.require(seeds)
 
     year = FIRST_YEAR + len(seeds["t2m"])
-    longer = maxima(f"{FIRST_YEAR}", f"{year}")
+    longer = maxima(f"{FIRST_YEAR}", f"{year}", seed := seeds["t2m"][0])
     if state.kind in EDITS:
         # An update would undo the edit.
         with pytest.raises(DestinationInUse):
             longer.to_zarr(state.dest, mode="update", **state.how)
     else:
         longer.to_zarr(state.dest, mode="update", **state.how)
-        seeds, year = {"t2m": [SEED] * (len(seeds["t2m"]) + 1)}, year + 1
+        seeds, year = {"t2m": [seed] * (len(seeds["t2m"]) + 1)}, year + 1
     state.require(seeds)
 
     more = [maxima(f"{year}", f"{year}", own[-1]).rename(name) for name, own in seeds.items()]

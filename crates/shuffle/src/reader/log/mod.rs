@@ -215,7 +215,14 @@ impl BlockLog {
                 }
                 queue
             });
-            queue.follow(ownership);
+            if queue.follow(ownership) {
+                // Blocks may come that were filtered by the bounds of the owner in between (journal 3962).
+                for entry in &index.kept {
+                    if entry.kind == EntryKind::Feedback && queue.can_use(entry) {
+                        enqueue(&mut queue, &mut index.undelivered, entry, index.rounds);
+                    }
+                }
+            }
             index.queues.insert(ownership.number, queue);
         }
         self.ownerships.send_replace(index.queues.keys().copied().collect());

@@ -89,11 +89,15 @@ impl Queue {
         }
     }
 
-    /// Sends no more blocks of the shards that `ownership` has given up.
-    pub fn follow(&mut self, ownership: &Ownership) {
-        if ownership.shards.len() != self.shards.len() {
+    /// Sends blocks of just the shards that `ownership` has now. Returns whether it has regained any, as
+    /// happens when a new leader undoes a move.
+    pub fn follow(&mut self, ownership: &Ownership) -> bool {
+        let has_regained =
+            ownership.shards.iter().any(|shard| self.shards.binary_search(shard).is_err());
+        if has_regained || ownership.shards.len() != self.shards.len() {
             self.shards = sorted_shards(ownership);
         }
+        has_regained
     }
 
     /// Whether `entry` may have blocks that this ownership can use.
