@@ -722,6 +722,7 @@ The design decisions are in [the journal](../README.md).
 - [3564](3564-checkpoints-and-recent-objects-run.md) Discarded checkpoints and repeated fetches, run
 - [3565](3565-a-marker-was-called-corrupt.md) A job on a result that was being updated called a chunk corrupt
 - [3566](3566-a-damaged-frame-was-acknowledged.md) A frame with a damaged header was acknowledged
+- [3962](3962-a-shard-that-came-back-lacked-bounds.md) Two old faults that new random draws showed
 
 ## Slow, silent and unreachable stores
 
