@@ -30,6 +30,7 @@ A killed state is also deleted without being finished. Values and counts are com
 **A wrong guess:** that an edited result takes an update. 0.8.0 refuses that, since the update would undo the edit. The test requires that refusal, and that the result stays whole.
 
 **What it found at once.** An update from three to five hourly years took 65 s on a busy machine, where 0.8.0 took 1 s. The count of a grown period ([3801](3801-a-growing-period-hides-no-loss.md)) started a process for each of 8,760 chunks.
+It now decodes in the node unless a user may have written the input, by the readers' own rule. A second reader found that my first version left intermediate files out of that rule.
 
 ## What it does not show
 

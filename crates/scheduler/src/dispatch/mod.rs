@@ -413,9 +413,7 @@ impl DispatchRound<'_> {
         let (id, record) = (self.dispatcher.new_attempt_id(), self.job(next).record());
         let reads_stored_chunks = !reuse.needs_no_gang() && !task.pipeline.is_dependent();
         let local_cache = if reads_stored_chunks { self.cache_placement(next) } else { None };
-        // A user may write the intermediate files in their DEST.
-        let has_untrusted_input = record.has_untrusted_input
-            || task.pipeline.is_dependent() && record.submission.dest.is_confined();
+        let has_untrusted_input = record.distrusts_input_of(&task.pipeline);
         Attempt {
             id,
             job: next.job.0,

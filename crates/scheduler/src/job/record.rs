@@ -1,5 +1,6 @@
 //! What is recorded of an open job, so that a new coordinator can carry on with it.
 
+use gridshift_plan::Pipeline;
 use gridshift_storage::{Claim, Location};
 use serde::{Deserialize, Serialize};
 
@@ -66,6 +67,12 @@ impl Crashes {
 }
 
 impl JobRecord {
+    /// Whether a user may have written what this `pipeline` of the job reads. That includes the
+    /// intermediate files in their DEST.
+    pub fn distrusts_input_of(&self, pipeline: &Pipeline) -> bool {
+        self.has_untrusted_input || pipeline.is_dependent() && self.submission.dest.is_confined()
+    }
+
     /// All who have submitted the job, and have not withdrawn.
     pub fn wanted_by(&self) -> Vec<Subscriber> {
         let (user, token_hash) = (self.user.clone(), self.token_hash.clone());

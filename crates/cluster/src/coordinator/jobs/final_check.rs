@@ -90,12 +90,13 @@ impl FinalCheck {
         turn: &AtomicUsize,
     ) -> Result<Recount, Failure> {
         let plan = job.plan().clone();
+        let task = self.context.scope.blocking(move || plan.task_at(index)).await;
         let recheck = Recheck {
             job: job.id().0,
-            task: self.context.scope.blocking(move || plan.task_at(index)).await,
+            has_untrusted_input: job.record().distrusts_input_of(&task.pipeline),
+            task,
             question,
             recent_since: RecentSince::ago(self.settle_time),
-            has_untrusted_input: job.record().has_untrusted_input,
         };
         let (mut tries, began) = (0, Instant::now());
         loop {
