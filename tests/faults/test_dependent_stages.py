@@ -168,7 +168,7 @@ def test_a_changed_intermediate_file_fails_the_job(job, damage):
 
     error = job.run(status=1)["error"]
     assert "intermediate" in error.replace(str(job.dest), "")
-    assert "--overwrite" in error
+    assert ("--overwrite" if damage is reverse_values else "that file is there, remove it") in error
     assert not gridshift.open(job.dest, partial=True).v_present.sel(time="2022").any()
     with pytest.raises(FileNotFoundError):  # A stock reader gets no count at all.
         xr.open_zarr(job.dest)

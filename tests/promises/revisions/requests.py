@@ -36,8 +36,8 @@ class Archive:
         return self._write(start, self._end, append_dim="time")
 
     def correct(self) -> slice:
-        """Gives one of the last 24 months new values, and returns its dates. Its gaps stay where
-        they are, since an update refuses to lose a value."""
+        """Gives one of the last 24 months new values, and returns its dates. It fills half of
+        its gaps, and gets no new one, since an update refuses to lose a value."""
         start = self._end - self._months(1, 25)
         end = start + pd.DateOffset(months=1)
         stored = opened(xr, self.folder / "live").sel(time=slice(start, end - pd.Timedelta("1h")))
@@ -53,8 +53,8 @@ class Archive:
     def _values(self, start, end, gaps=None) -> xr.Dataset:
         labels = {"time": pd.date_range(start, end, freq="3h", inclusive="left"), **GRID}
         values = self._rng.normal(280, 10, tuple(map(len, labels.values()))).astype("f4")
-        drawn = self._rng.random(values.shape) < 0.01
-        values[drawn if gaps is None else gaps] = np.nan
+        drawn = self._rng.random(values.shape)
+        values[drawn < 0.01 if gaps is None else gaps & (drawn < 0.5)] = np.nan
         return xr.Dataset({"t2m": (tuple(labels), values, {"units": "K"})}, labels)
 
 

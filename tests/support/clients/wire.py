@@ -150,8 +150,8 @@ def submission(
     request = text(logical_plan(chunks, reduce))
     owner = b"\1" + text(user) if user else b"\0"
     places = text(job or secrets.token_hex(8)) + text(source) + text(dest)
-    resuming = b"\0"
-    flags = bytes(6)
+    resuming_without_loss = bytes(2)
+    flags = bytes(5)
     account = b"\1" + number(shown[0]) + number(1) + number(shown[1]) if shown else b""
     # Trailing zeros are ignored, so this outlasts a new option that is off by default.
-    return SUBMIT + places + request + resuming + owner + flags + account + bytes(3)
+    return SUBMIT + places + request + resuming_without_loss + owner + flags + account + bytes(3)
