@@ -239,6 +239,7 @@ Then run `python journal/index.py`.
 - [2060](2060-a-wide-gang-on-one-machine.md) The reader's log may borrow memory, and what a wide gang costs on one machine
 - [2100](2100-the-cycles-of-sixteen-nodes.md) Why 16 nodes were slower than at 0.6.0, and columns that fit their blocks
 - [2101](2101-frames-and-spill-on-small-nodes.md) Frames and spill on many small nodes: five savings that are not in the code
+- [4100](4100-the-design-of-parts-and-stripes.md) The design of parts and stripes
 
 **Measurements and checks**
 
@@ -358,6 +359,7 @@ Then run `python journal/index.py`.
 - [3901](3901-no-head-is-removed-unseen.md) No head of a repository is removed unseen
 - [3921](3921-a-409-is-no-lost-race.md) A 409 is no lost race
 - [4061](4061-two-more-ways-to-miss-another-programs-change.md) Copied metadata, and what a third writer made us forget
+- [4101](4101-the-design-of-the-transaction.md) The design of the transaction on DEST
 
 **Measurements and checks**
 
