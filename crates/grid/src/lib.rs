@@ -25,8 +25,8 @@ mod time;
 pub use error::{InvalidRequest, list};
 pub use geometry::{AxisChunks, GroupKeys, IndexMap, IndexRun, Input, Region, Shard, Tile};
 pub use schema::{
-    Blocks, Concatenated, Dataset, Dtype, Encoding, Integers, Labels, NumericLabels, RangeRule,
-    SourceCoordinate, Variable,
+    Blocks, ChunkParts, Concatenated, Dataset, Dtype, Encoding, Integers, Labels, NumericLabels,
+    RangeRule, SourceCoordinate, Variable,
 };
 pub use select::{Isel, LabelQuery, Sel};
 pub use shared::Shared;

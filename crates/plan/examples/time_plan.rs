@@ -27,6 +27,7 @@ fn main() -> Result<(), InvalidRequest> {
             AxisChunks::regular(lon, lon),
         ],
         encoding: Encoding::plain(Dtype::F32),
+        parts: None,
     };
     let dataset = Dataset {
         variables: [("t2m".into(), variable)].into(),

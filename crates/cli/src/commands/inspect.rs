@@ -262,7 +262,7 @@ impl DescribeCommand {
 
 /// What `describe` says of a variable, as JSON and as a row. Its size is that of its decoded values.
 fn describe(name: &str, variable: &Variable, attributes: &Attributes) -> (Value, [String; 6]) {
-    let Variable { dims, shape, chunks, encoding } = variable;
+    let Variable { dims, shape, chunks, encoding, .. } = variable;
     let rank = if is_scalar(variable) { 0 } else { dims.len() };
     let (dims, shape) = (&dims[..rank], if rank == 0 { &[] } else { &shape[..] });
     let (dtype, units) =

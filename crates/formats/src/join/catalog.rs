@@ -305,7 +305,8 @@ impl FileSetCatalog {
         };
         let (dims, chunks): (_, Vec<_>) = joined.dims.iter().filter_map(chunks).unzip();
         let shape = chunks.iter().map(AxisChunks::extent).collect();
-        let variable = Variable { dims, shape, chunks, encoding: first.encoding.clone() };
+        let variable =
+            Variable { dims, shape, chunks, encoding: first.encoding.clone(), parts: None };
         let attributes = self.schema.variable_attributes[&parts[0]].clone();
         let lengths = parts.iter().map(|part| {
             let Variable { dims, shape, .. } = &self.schema.dataset.variables[part];

@@ -65,7 +65,7 @@ async fn contents(
     let schema = catalog.schema();
     let mut file = DataFile::new(&address.to_string(), address.clone(), Version::ABSENT);
     file.attributes = schema.attributes.clone();
-    for (name, Variable { dims, shape, chunks, encoding }) in &schema.dataset.variables {
+    for (name, Variable { dims, shape, chunks, encoding, .. }) in &schema.dataset.variables {
         let or_scalar = |lengths: Vec<u64>| if dims.is_empty() { vec![1] } else { lengths };
         let variable = FileVariable {
             dims: dims.clone(),

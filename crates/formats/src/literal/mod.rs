@@ -190,7 +190,8 @@ impl LiteralCatalog {
         };
         let mut catalog =
             Self { schema: SourceSchema::default(), coordinates: BTreeMap::new(), array };
-        let variable = Variable { dims: dims.clone(), shape: shape.clone(), chunks, encoding };
+        let variable =
+            Variable { dims: dims.clone(), shape: shape.clone(), chunks, encoding, parts: None };
         catalog.schema.add_variable(Literal::VARIABLE, variable, attributes);
         for (name, values) in &literal.coordinates {
             let along =

@@ -56,7 +56,8 @@ pub(super) fn describe(
     // A scalar is stored with one axis.
     chunks.truncate(sequence.dims.len());
     let shape = chunks.iter().map(gridshift_grid::AxisChunks::extent).collect();
-    Ok((Variable { dims: sequence.dims.clone(), shape, chunks, encoding }, attributes, array))
+    let variable = Variable { dims: sequence.dims.clone(), shape, chunks, encoding, parts: None };
+    Ok((variable, attributes, array))
 }
 
 /// The type of floats to which readers must unpack the values, if they cannot pass on the stored bits.

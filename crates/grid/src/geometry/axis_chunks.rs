@@ -116,6 +116,24 @@ impl AxisChunks {
         Self { extent, count, runs: rebased.collect::<Vec<_>>().into() }
     }
 
+    /// Only what the chunks store of `indices`, which must begin on the axis. Chunks and indices keep
+    /// their numbers, and the result must not be asked about any others.
+    #[must_use]
+    pub fn clipped(&self, indices: &Range<u64>) -> Self {
+        let chunks = self.chunks_in(indices.start..indices.end.min(self.extent));
+        let kept = Self::from_lengths(chunks.clone().map(|chunk| {
+            let stored = self.range(chunk);
+            stored.end.min(indices.end) - stored.start.max(indices.start)
+        }));
+        let runs = kept.runs.iter().map(|run| ChunkRun {
+            first: chunks.start + run.first,
+            start: indices.start + run.start,
+            step: run.step,
+        });
+        let extent = indices.start + kept.extent;
+        Self { extent, count: chunks.end, runs: runs.collect::<Vec<_>>().into() }
+    }
+
     fn run_of(&self, chunk: u64) -> ChunkRun {
         self.runs[self.runs.partition_point(|run| run.first <= chunk) - 1]
     }

@@ -65,8 +65,8 @@ impl Region {
 pub struct Input {
     /// The chunk's coordinates in the source's chunk grid.
     pub index: Vec<u64>,
-    /// The whole stored chunk, clipped neither to the array's edge nor to the selection. A
-    /// source that can read part of a chunk may narrow it to that part.
+    /// The whole stored chunk, even past the array's edge. If the chunk can be read in
+    /// [parts](crate::ChunkParts), this may be any box inside it.
     pub region: Region,
 }
 

@@ -60,6 +60,36 @@ pub struct Variable {
     pub chunks: Vec<AxisChunks>,
     /// How the stored bits become values.
     pub encoding: Encoding,
+    /// Set if a part of every input chunk can be read without the rest.
+    pub parts: Option<ChunkParts>,
+}
+
+/// A catalog's promise that the input chunks of a variable can be read in parts (journal 4100).
+///
+/// The planner may then clip the region of an [`Input`](crate::Input) to a box inside its chunk, along any
+/// axes. The source returns exactly that box's elements in C order, under the version of the whole chunk,
+/// and in memory that is proportional to the box. Except at a chunk's edge, the box's elements are stored
+/// in runs of at least `part_bytes`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ChunkParts {
+    /// The variable's axes in the order in which a chunk stores them, slowest first.
+    pub axis_order: Vec<usize>,
+    /// The decoded size of the smallest part, such as a Blosc block. If that is not known before a
+    /// chunk is read, the largest that is usual.
+    pub part_bytes: u64,
+    /// The least decoded size that a stripe should have of each chunk, to be worth its requests.
+    pub min_stripe_bytes: u64,
+}
+
+impl ChunkParts {
+    /// Ranges of 224 KB were three to five times slower than whole chunks (journal 4100).
+    const MIN_STRIPE_BYTES: u64 = 8 << 20;
+
+    /// Parts of `part_bytes`, in chunks that store their axes in `axis_order`.
+    pub fn new(axis_order: impl IntoIterator<Item = usize>, part_bytes: u64) -> Self {
+        let axis_order = axis_order.into_iter().collect();
+        Self { axis_order, part_bytes, min_stripe_bytes: Self::MIN_STRIPE_BYTES }
+    }
 }
 
 /// One coordinate of a variable, without its values.

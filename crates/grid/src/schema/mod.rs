@@ -9,7 +9,7 @@ mod numeric_labels;
 pub(crate) use self::integers::FixedPointLabel;
 pub use self::{
     blocks::Blocks,
-    dataset::{Concatenated, Dataset, Labels, SourceCoordinate, Variable},
+    dataset::{ChunkParts, Concatenated, Dataset, Labels, SourceCoordinate, Variable},
     encoding::{Dtype, Encoding, RangeRule},
     integers::Integers,
     numeric_labels::NumericLabels,

@@ -17,6 +17,7 @@ pub fn source(axes: &[(&str, u64, u64)]) -> Dataset {
         shape: axes.iter().map(|(_, len, _)| *len).collect(),
         chunks: axes.iter().map(|(_, len, step)| AxisChunks::regular(*len, *step)).collect(),
         encoding: Encoding::plain(Dtype::F32),
+        parts: None,
     };
     Dataset { variables: [("t2m".into(), variable)].into(), ..Dataset::default() }
 }

@@ -395,10 +395,11 @@ impl GroupMember {
         let way = valid_range::requested(query, name, &encoding, &attributes)?;
         valid_range::add(&mut encoding, &attributes);
         valid_range::resolve(&mut encoding, way);
-        let chunks = ChunkLayout::of(&array).map_err(unsupported)?.chunks;
+        let layout = ChunkLayout::of(&array).map_err(unsupported)?;
         let mut descriptor = ZarrArray::new(location, folder, array.metadata());
         descriptor.fingerprint.variable = Some(fingerprint);
-        let variable = Variable { dims, shape, chunks, encoding };
+        let variable =
+            Variable { dims, shape, parts: layout.parts(), chunks: layout.chunks, encoding };
         Ok(Self::Variable(Box::new((variable, attributes, descriptor))))
     }
 }

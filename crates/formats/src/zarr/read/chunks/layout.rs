@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use gridshift_grid::{AxisChunks, Dtype, Input, Region};
+use gridshift_grid::{AxisChunks, ChunkParts, Dtype, Input, Region};
 use zarrs::{
     array::{
         Array, CodecChain,
@@ -78,6 +78,12 @@ impl ChunkLayout {
     /// alone.
     fn is_addressable(&self) -> bool {
         self.shards.is_none() && self.codecs.is_in_place()
+    }
+
+    /// How a chunk can be read in parts, if it can.
+    pub(crate) fn parts(&self) -> Option<ChunkParts> {
+        let element_bytes = self.codecs.element_bytes() as u64;
+        self.is_addressable().then(|| ChunkParts::new(0..self.chunks.len(), element_bytes))
     }
 
     /// Narrows `chunk` towards `wanted`, as far as it stays one range of stored bytes.
