@@ -104,17 +104,24 @@ def denying(s3, denied: list[bytes]):
         yield s3.env | {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{proxy.server_address[1]}"}
 
 
+def allow_reading(cluster, archive: str, is_uniform: bool):
+    flags = ["--uniform-access"] * is_uniform
+    grants = gridshift("allow", cluster.location, f"--read={archive}", *flags, env=cluster.env)
+    assert (archive in grants["uniform_access"]) == is_uniform
+
+
 @pytest.mark.parametrize(
-    ("steps", "chunks"),
-    [(400, b"/in/t2m/c/"), (8, b"/in/t2m/c/57/")],
-    ids=["all of a few", "one of a listing"],
+    ("steps", "chunks", "is_uniform"),
+    [(400, b"/in/t2m/c/", False), (8, b"/in/t2m/c/57/", False), (8, b"/in/t2m/c/", True)],
+    ids=["all of a few", "one of a listing", "all, with uniform access"],
 )
 def test_the_local_cache_serves_no_chunk_that_its_bucket_now_denies(
-    new_cluster, s3, tmp_path, steps, chunks
+    new_cluster, s3, tmp_path, steps, chunks, is_uniform
 ):
     s3.upload(write(weather(), tmp_path / "in", {"time": steps}), source := f"{s3.bucket()}/in")
     with denying(s3, denied := []) as env:
         cluster = new_cluster(1, "--local-cache=64MiB", env=env)
+        allow_reading(cluster, source, is_uniform)
 
         def is_all_cached() -> bool:
             outcome = cluster.run(source, tempfile.mkdtemp(dir=tmp_path), *MEAN)
@@ -126,14 +133,19 @@ def test_the_local_cache_serves_no_chunk_that_its_bucket_now_denies(
     assert failed["failure"]["kind"] == "access_denied"
 
 
-@pytest.mark.parametrize("chunks", [b"/in/t2m/c/", b"/in/t2m/c/57/"], ids=["all", "one"])
+@pytest.mark.parametrize(
+    ("chunks", "is_uniform"),
+    [(b"/in/t2m/c/", False), (b"/in/t2m/c/57/", False), (b"/in/t2m/c/", True)],
+    ids=["all", "one", "all, with uniform access"],
+)
 @pytest.mark.parametrize("is_declared", [False, True], ids=["a result", "statistics"])
 def test_no_cached_result_is_served_whose_chunks_its_bucket_now_denies(
-    new_cluster, s3, tmp_path, is_declared, chunks
+    new_cluster, s3, tmp_path, is_declared, chunks, is_uniform
 ):
     s3.upload(write(weather(), tmp_path / "in", {"time": 8}), source := f"{s3.bucket()}/in")
     with denying(s3, denied := []) as env:
         cluster = new_cluster(1, "--cache=1GiB", env=env)
+        allow_reading(cluster, source, is_uniform)
         if is_declared:
             gridshift("precompute", cluster.location, source, *MEAN[:2], env=env)
 

@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
 use gridshift_grid::Input;
 use gridshift_plan::{Concatenation, SplitAxis};
-use gridshift_storage::{FetchLimits, Location, Version};
+use gridshift_storage::{AccessCheck, FetchLimits, Location, Version};
 use parking_lot::Mutex;
 
 use crate::{FetchMemory, FetchedChunk, MappedSource, ReadBuffers, ReadMemory, Result, Source};
@@ -200,10 +200,10 @@ impl Source for ConcatSource {
         Ok(())
     }
 
-    async fn check_readable(&self, inputs: &[Input]) -> Result<()> {
+    async fn check_readable(&self, inputs: &[Input], check: &AccessCheck) -> Result<()> {
         for (source, inputs) in self.by_part(inputs) {
             if !inputs.is_empty() {
-                source.check_readable(&inputs).await?;
+                source.check_readable(&inputs, check).await?;
             }
         }
         Ok(())

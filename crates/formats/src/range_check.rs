@@ -9,7 +9,7 @@ use gridshift_grid::{
 };
 use gridshift_plan::{PipelineInput, View};
 use gridshift_reduce::unpack;
-use gridshift_storage::{FetchLimits, Location, Version};
+use gridshift_storage::{AccessCheck, FetchLimits, Location, Version};
 
 use crate::{
     FetchMemory, FetchedChunk, Pieces, ReadBuffers, ReadMemory, Result, Source, SourceArray,
@@ -232,8 +232,8 @@ impl Source for RangeCheck {
         self.source.check_listed(inputs).await
     }
 
-    async fn check_readable(&self, inputs: &[Input]) -> Result<()> {
-        self.source.check_readable(inputs).await
+    async fn check_readable(&self, inputs: &[Input], check: &AccessCheck) -> Result<()> {
+        self.source.check_readable(inputs, check).await
     }
 
     fn lists_versions(&self) -> bool {

@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use gridshift_grid::{IndexRun, Input, Region, index::length};
 use gridshift_plan::{PipelineInput, View};
 use gridshift_reduce::{Stride, copy_strided};
-use gridshift_storage::{FetchLimits, Location, Version};
+use gridshift_storage::{AccessCheck, FetchLimits, Location, Version};
 
 use crate::{FetchMemory, FetchedChunk, Pieces, ReadBuffers, ReadMemory, Result, Source};
 
@@ -185,8 +185,8 @@ impl Source for ViewSource {
         self.stored.check_listed(&self.stored_chunks(inputs)).await
     }
 
-    async fn check_readable(&self, inputs: &[Input]) -> Result<()> {
-        self.stored.check_readable(&self.stored_chunks(inputs)).await
+    async fn check_readable(&self, inputs: &[Input], check: &AccessCheck) -> Result<()> {
+        self.stored.check_readable(&self.stored_chunks(inputs), check).await
     }
 
     async fn object_of(&self, input: &Input) -> Option<Location> {

@@ -1,7 +1,5 @@
 //! A node's side of the result cache: what its worker calls, and what its peers call.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use gridshift_plan::SubShuffle;
@@ -11,31 +9,25 @@ use gridshift_storage::{Cache, CacheKey, Manifest, Version};
 use tokio::sync::{oneshot, watch};
 
 use crate::{
-    ResultDescription,
-    access::{AccessChecks, CheckInputs},
-    copier::ShardCopier,
-    entries,
-    restore::CacheRestore,
+    ResultDescription, access::CheckInputs, copier::ShardCopier, entries, restore::CacheRestore,
     staging::CopyShards,
 };
 
 /// The [`ResultCache`] that lies in CLUSTER.
 pub struct CacheService {
     cache: Cache,
-    access: Arc<AccessChecks>,
 }
 
 impl CacheService {
     /// A service that keeps its results in `cache`.
     pub fn new(cache: Cache) -> Self {
-        Self { cache, access: Arc::default() }
+        Self { cache }
     }
 
     /// Handles a leader's call to `worker`'s node. `None` if `request` is for another method.
     pub async fn handle_rpc(&self, worker: &Worker, request: &[u8]) -> Option<Bytes> {
         if let Some(CheckInputs { attempt, inputs }) = CheckInputs::decode_request(request) {
-            let access = self.access.clone();
-            let check = |copier| async move { access.check_here(&copier, inputs).await };
+            let check = |copier: ShardCopier| async move { copier.check_access_here(inputs).await };
             let checked = self.work_for_leader(worker, attempt, check).await;
             return Some(CheckInputs::encode_response(&checked.is_some()));
         }
@@ -88,7 +80,7 @@ impl ResultCache for CacheService {
     ) -> BoxFuture<'a, Result<Manifest, Outcome>> {
         let RestoreRequest { context, gang, dest, inputs } = request;
         let copier = ShardCopier::new(&self.cache, context);
-        let restore = CacheRestore { copier, access: &self.access, gang, dest };
+        let restore = CacheRestore { copier, gang, dest };
         Box::pin(async move { restore.stage(inputs).await })
     }
 
@@ -98,7 +90,7 @@ impl ResultCache for CacheService {
         gang: &'a watch::Sender<Vec<Peer>>,
     ) -> BoxFuture<'a, bool> {
         let copier = ShardCopier::new(&self.cache, context);
-        Box::pin(async move { self.access.check_on_gang(&copier, gang).await.is_ok() })
+        Box::pin(async move { copier.check_access(gang).await.is_ok() })
     }
 
     fn sub_shuffle_of<'a>(

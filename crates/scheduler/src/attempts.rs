@@ -12,7 +12,7 @@ use gridshift_shuffle::{Attempt, Progress, Reuse};
 use gridshift_storage::{CacheKey, Location, Silence};
 use tokio::time::Instant;
 
-use crate::JobId;
+use crate::{JobId, Membership};
 
 /// An attempt that has been given to nodes. Only [`AttemptTable`] changes it.
 pub(crate) struct RunningAttempt {
@@ -35,6 +35,8 @@ pub(crate) struct RunningAttempt {
     pub yields_store: bool,
     /// The inputs that it reads or checks, and when it began.
     pub confirms_access: Option<([ChunkKey; 2], Instant)>,
+    /// The [span](crate::JobPlan::input_span) of its inputs, if they lie in a bucket.
+    pub listed_span: Option<[ChunkKey; 2]>,
     pub progress: Progress,
     /// For how long members have had no answer from a store, for those that report a silence.
     pub silences: BTreeMap<NodeId, Duration>,
@@ -57,6 +59,7 @@ impl RunningAttempt {
             position,
             priority: 0,
             confirms_access: None,
+            listed_span: None,
             yields_store: false,
             progress,
             silences,
@@ -156,6 +159,14 @@ impl AttemptTable {
     /// The attempt that is computing this result for the cache.
     pub fn producer(&self, key: CacheKey) -> Option<AttemptId> {
         self.producers.get(&key).copied()
+    }
+
+    /// The live node that looks at the source for the attempts whose inputs have this `span`.
+    pub fn lister_of(&self, span: [ChunkKey; 2], members: &Membership) -> Option<Peer> {
+        let alike = self.iter().filter(|running| running.listed_span == Some(span));
+        let listers =
+            alike.map(|running| running.attempt.lister.as_ref().unwrap_or(&running.leader));
+        listers.map(|lister| lister.id).find_map(|node| members.peer(node)).cloned()
     }
 
     /// Whether this result is being written to the cache, or read from it.

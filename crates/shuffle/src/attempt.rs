@@ -82,6 +82,15 @@ impl Task {
         self.arrays.first().filter(|_| is_stored && !self.pipeline.is_dependent())
     }
 
+    /// Whether the task's source, or another stored array that it reads, is neither files nor in one of
+    /// the `uniform_archives`.
+    pub fn needs_check_of_each_object(&self, uniform_archives: &[Location]) -> bool {
+        let others = self.arrays.iter().skip(1).filter(|array| !array.is_constant());
+        let locations = self.arrays.first().into_iter().chain(others).map(|array| array.location());
+        let mut remote = locations.filter(|at| at.as_path().is_none());
+        remote.any(|at| !uniform_archives.iter().any(|archive| archive.overlaps(at)))
+    }
+
     /// What the local cache keeps the task's input chunks under. The stored bytes of a box depend on
     /// the inputs and on the boxes, but not on the expressions.
     pub(crate) fn array_key(&self) -> InputKeys {
@@ -208,6 +217,11 @@ pub struct Attempt<T = Task> {
     /// Whether the store has let nodes read every input since the job was submitted, so that cached
     /// data need no check.
     pub is_access_confirmed: bool,
+    /// The archives in which a check of one object holds for all, as the operator has declared.
+    pub uniform_archives: Vec<Location>,
+    /// The node that looks at the source for the leaders of all attempts with these inputs, so that they
+    /// share its requests. `None` if the leader looks by itself.
+    pub lister: Option<Peer>,
     /// Whether all input is decoded in child processes, since a token's holder may have written it
     /// (journal 2756).
     pub has_untrusted_input: bool,
@@ -237,6 +251,8 @@ impl<T> Attempt<T> {
             traced_for: self.traced_for.clone(),
             reuse: self.reuse.clone(),
             is_access_confirmed: self.is_access_confirmed,
+            uniform_archives: self.uniform_archives.clone(),
+            lister: self.lister.clone(),
             has_untrusted_input: self.has_untrusted_input,
             sizing: self.sizing.clone(),
             recent_since: self.recent_since,

@@ -66,6 +66,7 @@ pub use read::{
     ByteSpan, ObjectBody, ObjectReader,
     download::requests_for,
     list::EntryKind,
+    permissions::AccessCheck,
     recent::RecentSince,
     stamp_tick::{is_any_on_file_server, time_to_next_stamp},
     start::read_start,

@@ -65,12 +65,17 @@ impl TokenCommand {
 
 #[derive(Args)]
 #[command(group(ArgGroup::new("personal").multiple(true)))]
+#[expect(clippy::struct_excessive_bools, reason = "they are flags")]
 pub struct AllowCommand {
     /// The cluster's folder. With no option, what is allowed is listed
     cluster: Location,
     /// Let every user read all that is under this folder; repeatable
     #[arg(long, value_name = "FOLDER")]
     read: Vec<Location>,
+    /// Also say that the store allows reading all objects under --read or none, so that a cached answer
+    /// needs no check of each object. The same --read without this takes it back
+    #[arg(long, requires = "read", conflicts_with = "withdraw")]
+    uniform_access: bool,
     /// Let one user write and read all that is under this folder; repeatable
     #[arg(long, value_name = "FOLDER", requires = "user", group = "personal")]
     write: Vec<Location>,
@@ -112,6 +117,7 @@ impl AllowCommand {
         let grants = json!({
             "read": policy.readable(), "write": policy.writable(),
             "not_private": policy.not_private(),
+            "uniform_access": policy.uniform_archives().collect::<Vec<_>>(),
             "functions": policy.function_users(), "token_holder": holder,
         });
         output.answer(&grants, listing(&policy));
@@ -140,7 +146,10 @@ impl AllowCommand {
         folder: &Location,
     ) -> Result<()> {
         let withdrawn = match (self.withdraw, writer) {
-            (false, None) => return Ok(policy.allow_read(folder).await?),
+            (false, None) => {
+                policy.allow_read(folder).await?;
+                return Ok(policy.set_uniform_access(folder, self.uniform_access).await?);
+            }
             (false, Some(user)) => {
                 return Ok(policy.allow_write(user, folder, !self.not_private).await?);
             }
@@ -170,7 +179,10 @@ async fn refuse_a_copy(cluster: &Location) -> Result<()> {
 fn listing(policy: &Policy) -> String {
     let row =
         |who: &str, what: &str, folder: &Location| [who.into(), what.into(), folder.to_string()];
-    let reads = policy.readable().iter().map(|folder| row("every user", "reads", folder));
+    let reads = policy.readable().iter().map(|folder| {
+        let is_uniform = policy.uniform_archives().any(|archive| archive == folder);
+        row("every user", if is_uniform { "reads, with uniform access," } else { "reads" }, folder)
+    });
     let write = |user: &String, folder: &Location| {
         let is_open = policy.not_private().get(user).is_some_and(|own| own.contains(folder));
         row(user, if is_open { "writes, not private," } else { "writes" }, folder)

@@ -54,6 +54,9 @@ pub(crate) struct Grants {
     /// Those folders of `write` in which a user's results need not be private.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     not_private: FoldersByUser,
+    /// Those folders of `read` in which the store allows reading all objects or none.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    uniform_access: BTreeSet<Location>,
 }
 
 impl Grants {
@@ -167,6 +170,25 @@ impl Policy {
         Ok(())
     }
 
+    /// Those [readable](Self::readable) folders in which the store allows reading all objects or none.
+    pub fn uniform_archives(&self) -> impl Iterator<Item = &Location> {
+        self.grants.uniform_access.intersection(&self.grants.read)
+    }
+
+    /// Says whether one policy of the store covers all that is under `folder`.
+    pub async fn set_uniform_access(
+        &mut self,
+        folder: &Location,
+        is_uniform: bool,
+    ) -> Result<(), Error> {
+        if is_uniform {
+            self.grants.uniform_access.insert(OsStores.resolve_links(folder).await?);
+        } else {
+            withdraw(&mut self.grants.uniform_access, folder).await?;
+        }
+        Ok(())
+    }
+
     /// Those [writable](Self::writable) folders in which results need not be private.
     pub fn not_private(&self) -> &FoldersByUser {
         &self.grants.not_private
@@ -193,6 +215,7 @@ impl Policy {
 
     /// Undoes [`Self::allow_read`], and says whether there was such a grant.
     pub async fn withdraw_read(&mut self, folder: &Location) -> Result<bool, Error> {
+        self.set_uniform_access(folder, false).await?;
         withdraw(&mut self.grants.read, folder).await
     }
 

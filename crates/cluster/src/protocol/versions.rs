@@ -12,7 +12,7 @@ pub(crate) use gridshift_runtime::PROTOCOL_VERSION;
 pub(crate) const RELEASE: &str = env!("CARGO_PKG_VERSION");
 
 /// Covers the rest of `jobs/JOB`. A job of another version is fenced, and fails.
-pub(crate) const JOB_FORMAT: u32 = 16;
+pub(crate) const JOB_FORMAT: u32 = 17;
 
 /// Covers `lease/TERM`. Formats from 5 on are still read, to name the release that holds it.
 pub(crate) const LEASE_FORMAT: u32 = 7;
@@ -30,4 +30,4 @@ pub(crate) const ENDING_FORMAT: u32 = 8;
 pub(crate) const DECLARATIONS_FORMAT: u32 = 1;
 
 /// Covers `policy.json`. Older formats are still read. With a newer one, users may do nothing.
-pub(crate) const POLICY_FORMAT: u32 = 4;
+pub(crate) const POLICY_FORMAT: u32 = 5;

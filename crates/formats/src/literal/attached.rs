@@ -6,7 +6,9 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use gridshift_grid::{Input, Shared, index::ravel};
 use gridshift_plan::{AbsentChunks, Attached};
-use gridshift_storage::{ByteSpan, Location, ObjectReader, Sha256, StoreProvider, Version};
+use gridshift_storage::{
+    AccessCheck, ByteSpan, Location, ObjectReader, Sha256, StoreProvider, Version,
+};
 use object_store::memory::InMemory;
 use serde::{Deserialize, Serialize};
 
@@ -116,7 +118,7 @@ impl ChunkReader for AttachedArray {
         Ok(inputs.iter().map(|input| self.version_of(input)).collect())
     }
 
-    async fn check_readable(&self, _: &ObjectReader, _: &[Input], _: usize) -> Result<()> {
+    async fn check_readable(&self, _: &ObjectReader, _: &[Input], _: &AccessCheck) -> Result<()> {
         Ok(())
     }
 

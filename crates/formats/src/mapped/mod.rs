@@ -26,7 +26,7 @@ use gridshift_plan::{
     Boxes, ChunkedRegion, ConcatenatedPart, Fold, Pipeline, SubShuffle, Weighting,
 };
 use gridshift_reduce::{Evaluator, Expr, MissingCounter, Registers, Store};
-use gridshift_storage::{FetchLimits, Location, Version};
+use gridshift_storage::{AccessCheck, FetchLimits, Location, Version};
 
 use self::{
     operand::{Operand, Workspace},
@@ -371,10 +371,10 @@ impl Source for MappedSource {
         Ok(())
     }
 
-    async fn check_readable(&self, inputs: &[Input]) -> Result<()> {
+    async fn check_readable(&self, inputs: &[Input], check: &AccessCheck) -> Result<()> {
         for operand in self.operands.iter().filter(|operand| operand.held.is_none()) {
             let chunks = inputs.iter().flat_map(|input| operand.chunks(&self.boxes, input));
-            operand.source.check_readable(&chunks.collect::<Vec<_>>()).await?;
+            operand.source.check_readable(&chunks.collect::<Vec<_>>(), check).await?;
         }
         Ok(())
     }

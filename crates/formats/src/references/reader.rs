@@ -9,7 +9,7 @@ use gridshift_grid::{Dtype, Encoding, Input, Region, index::length};
 use gridshift_plan::AbsentChunks;
 use gridshift_reduce::{Stride, copy_strided, unpack};
 use gridshift_storage::{
-    ByteSpan, Error as StorageError, Location, ObjectBody, ObjectReader, Version,
+    AccessCheck, ByteSpan, Error as StorageError, Location, ObjectBody, ObjectReader, Version,
 };
 
 use super::{
@@ -116,11 +116,11 @@ impl ChunkReader for ReferenceReader {
         &self,
         objects: &ObjectReader,
         inputs: &[Input],
-        at_once: usize,
+        check: &AccessCheck,
     ) -> Result<()> {
         let key =
             |input: &Input| self.array.segments[self.array.locate(&input.region).0].key.clone();
-        Ok(objects.check_readable(inputs.iter().map(key).collect(), at_once).await?)
+        Ok(objects.check_readable(inputs.iter().map(key).collect(), check).await?)
     }
 
     async fn fetch(

@@ -13,7 +13,8 @@ use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
 use gridshift_grid::{Input, Region};
 use gridshift_storage::{
-    Backoff, FetchLimits, Location, ObjectReader, Version, panics, requests_for, with_retries,
+    AccessCheck, Backoff, FetchLimits, Location, ObjectReader, Version, panics, requests_for,
+    with_retries,
 };
 use gridshift_timing::{Activity, during};
 use tokio::runtime::Handle;
@@ -32,8 +33,6 @@ const MAX_RESPONSE_BYTES: u64 = 1 << 20;
 const READ_STATE_BYTES: u64 = 16 << 10;
 /// An upper bound on one connection's TLS state and smallest buffers.
 const CONNECTION_BYTES: u64 = 48 << 10;
-/// How many objects one check of permissions asks about at once.
-const MAX_CONCURRENT_CHECKS: u64 = 16;
 
 /// Fetches and decodes single input chunks of one variable, without retries.
 pub(crate) trait ChunkReader: Send + Sync {
@@ -79,7 +78,7 @@ pub(crate) trait ChunkReader: Send + Sync {
         &self,
         objects: &ObjectReader,
         inputs: &[Input],
-        at_once: usize,
+        check: &AccessCheck,
     ) -> impl Future<Output = Result<()>> + Send;
 
     /// Puts the stored bytes of `input` at the start of `into`, or without that only learns their version
@@ -421,9 +420,8 @@ impl<R: ChunkReader> Source for ChunkSource<R> {
         }
     }
 
-    async fn check_readable(&self, inputs: &[Input]) -> Result<()> {
-        let at_once = self.fetch_concurrency(inputs.len()).0.min(MAX_CONCURRENT_CHECKS);
-        self.resolver.check_readable(&self.objects, inputs, at_once as usize).await
+    async fn check_readable(&self, inputs: &[Input], check: &AccessCheck) -> Result<()> {
+        self.resolver.check_readable(&self.objects, inputs, check).await
     }
 
     async fn object_of(&self, input: &Input) -> Option<Location> {

@@ -24,7 +24,7 @@ mod schema;
 
 use async_trait::async_trait;
 use gridshift_grid::{Input, Region};
-use gridshift_storage::{FetchLimits, Location, Version};
+use gridshift_storage::{AccessCheck, FetchLimits, Location, Version};
 
 pub use self::{
     buffers::{
@@ -189,7 +189,7 @@ pub trait Source: Send + Sync {
 
     /// Fails if the store would deny a [`fetch`](Self::fetch) of `inputs`, which a listing does not
     /// show. Reads a byte of each object. A source that can be fetched must implement this.
-    async fn check_readable(&self, _inputs: &[Input]) -> Result<()> {
+    async fn check_readable(&self, _inputs: &[Input], _check: &AccessCheck) -> Result<()> {
         Ok(())
     }
 

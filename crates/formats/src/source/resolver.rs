@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use gridshift_grid::{Input, Region};
-use gridshift_storage::{Location, ObjectBody, ObjectReader, Version};
+use gridshift_storage::{AccessCheck, Location, ObjectBody, ObjectReader, Version};
 
 use super::chunk_source::{ChunkReader, DecodeMemory, FetchedBytes, shared_versions};
 use crate::{
@@ -88,10 +88,10 @@ impl<R: ChunkResolver> ChunkReader for R {
         &self,
         objects: &ObjectReader,
         inputs: &[Input],
-        at_once: usize,
+        check: &AccessCheck,
     ) -> Result<()> {
         let keys = inputs.iter().map(|input| self.key(input)).collect();
-        Ok(objects.check_readable(keys, at_once).await?)
+        Ok(objects.check_readable(keys, check).await?)
     }
 
     fn name(&self, input: &Input) -> String {

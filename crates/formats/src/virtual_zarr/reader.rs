@@ -7,7 +7,7 @@ use std::{
 
 use gridshift_grid::{Input, index::length};
 use gridshift_storage::{
-    ByteSpan, Location, ObjectBody, ObjectReader, StoreProvider, Version, with_retries,
+    AccessCheck, ByteSpan, Location, ObjectBody, ObjectReader, StoreProvider, Version, with_retries,
 };
 
 use super::{
@@ -280,7 +280,7 @@ impl ChunkReader for TableReader {
         &self,
         _: &ObjectReader,
         inputs: &[Input],
-        at_once: usize,
+        check: &AccessCheck,
     ) -> Result<()> {
         let mut keys = vec![BTreeSet::new(); self.stores.len()];
         for input in inputs {
@@ -290,7 +290,7 @@ impl ChunkReader for TableReader {
         }
         keys[TABLE].clear();
         for (objects, keys) in self.stores.iter().zip(keys) {
-            objects.check_readable(keys, at_once).await?;
+            objects.check_readable(keys, check).await?;
         }
         Ok(())
     }

@@ -56,20 +56,13 @@ impl DispatchRound<'_> {
     ) {
         self.job_mut(next).await_other_job(next.index, key);
         self.prioritize(producer, next.job, next.position);
-        let (job, cutoff) = (self.job(next), self.access_check_cutoff(next));
         let Some(running) = self.state.attempts.get(producer) else { return };
-        let is_unconfirmed = |inputs| {
-            !self.dispatcher.confirmed_access.holds_since(inputs, cutoff)
-                && !running
-                    .confirms_access
-                    .is_some_and(|(read, began)| read == inputs && began > cutoff)
+        let cutoff = self.access_check_cutoff(next);
+        let will_be_confirmed = |inputs| {
+            running.confirms_access.is_some_and(|(read, began)| read == inputs && began > cutoff)
         };
-        let reads_files =
-            running.attempt.task.arrays.iter().all(|array| array.location().as_path().is_some());
-        if job.estimate().store.is_some()
-            && !reads_files
-            && job.plan().input_box(next.index).is_some_and(is_unconfirmed)
-        {
+        let unconfirmed = self.unconfirmed_inputs(next, &running.attempt.task);
+        if unconfirmed.is_some_and(|inputs| !will_be_confirmed(inputs)) {
             // If too many copies are running, this job's own does the check.
             self.start_copy(next, Reuse::CheckAccess, 0).ok();
         }
@@ -168,9 +161,15 @@ impl DispatchRound<'_> {
         }
         self.job(next).skip_avoided(&mut nodes, |&node| node);
         let task = self.job(next).plan().task_at(next.index);
+        let unconfirmed = self.unconfirmed_inputs(next, &task).filter(|_| reuse != Reuse::Found);
+        if let Some(check) = unconfirmed.and_then(|inputs| self.running_check(inputs)) {
+            self.prioritize(check, next.job, next.position);
+            return Err(PendingReason::Priority);
+        }
+        let checks_each = self.must_check_each(next, &task);
         nodes.sort_by_cached_key(|&node| (load(node), attempts.last_placement(node)));
         let only_checks = reuse == Reuse::Found || self.job(next).is_fill();
-        nodes.truncate(if only_checks { 1 } else { copy_width(&task) });
+        nodes.truncate(if only_checks { 1 } else { copy_width(&task, checks_each) });
         self.copies += 1;
         reuse.cached_sources().iter().for_each(|&key| self.state.cache.touch(key));
         let attempt = self.new_attempt(next, task, Sizing::default(), reuse);
@@ -180,14 +179,12 @@ impl DispatchRound<'_> {
 }
 
 /// How many nodes copy the result of `task` from the cache: one for every two batches of shards,
-/// or as many as check its inputs in a bucket in one round trip.
-fn copy_width(task: &Task) -> usize {
+/// or, if it `checks_each` input, as many as do that in one round trip.
+fn copy_width(task: &Task, checks_each: bool) -> usize {
     let batches = (task.max_result_bytes() / COPY_BATCH_BYTES)
         .max(task.result_files() / COPY_BATCH_FILES as u64)
         .min(task.sub_shuffle.shards().into());
-    let mut locations = task.arrays.iter().map(|array| array.location());
-    let is_remote = locations.any(|at| at.as_path().is_none() && at.as_synthetic().is_none());
-    let checked = if is_remote { task.sub_shuffle.inputs() } else { 0 };
+    let checked = if checks_each { task.sub_shuffle.inputs() } else { 0 };
     let checkers = checked.div_ceil(CHECKED_INPUTS_PER_NODE) as usize;
     (batches as usize / 2).max(checkers).clamp(1, MAX_COPY_NODES)
 }

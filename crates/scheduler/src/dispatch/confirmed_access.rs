@@ -3,15 +3,20 @@
 //! Cached data may serve a job only if the store has allowed reading every input **after that job was
 //! submitted**. Asking takes a request for each object. But one answer holds for all jobs that were
 //! open when it was asked for, for [a while](MAX_CHECK_AGE). So the jobs of a burst seldom have to ask again.
+//! Only one copy at a time asks about the same inputs. Those that wait for it share the next check at the latest.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use gridshift_local_cache::ChunkKey;
+use gridshift_runtime::AttemptId;
+use gridshift_shuffle::Task;
 use tokio::time::Instant;
+
+use super::{DispatchRound, NextSubShuffle};
 
 /// A check holds for attempts that begin within this time of it, however long their jobs have been open
 /// (journal 2755).
-pub(super) const MAX_CHECK_AGE: Duration = Duration::from_mins(5);
+const MAX_CHECK_AGE: Duration = Duration::from_mins(5);
 /// How many boxes of inputs are remembered. One that is forgotten is only checked again.
 const MAX_BOXES: usize = 1000;
 
@@ -36,6 +41,43 @@ impl ConfirmedAccess {
         {
             self.0.remove(&oldest);
         }
+    }
+}
+
+impl DispatchRound<'_> {
+    /// The time after which a check of access must have begun to hold for `next`.
+    pub(super) fn access_check_cutoff(&self, next: NextSubShuffle) -> Instant {
+        let age = self.job(next).age(self.now).min(MAX_CHECK_AGE);
+        self.now.checked_sub(age).unwrap_or(self.now)
+    }
+
+    /// Whether a check of all the inputs of `next` holds for its job.
+    pub(super) fn is_access_confirmed(&self, next: NextSubShuffle) -> bool {
+        let (confirmed, cutoff) =
+            (&self.dispatcher.confirmed_access, self.access_check_cutoff(next));
+        let inputs = self.job(next).plan().input_box(next.index);
+        inputs.is_some_and(|inputs| confirmed.holds_since(inputs, cutoff))
+    }
+
+    /// Whether a copy of `next` would have to ask the store about each object that its `task` reads.
+    pub(super) fn must_check_each(&self, next: NextSubShuffle, task: &Task) -> bool {
+        let job = self.job(next);
+        job.estimate().store.is_some()
+            && task.needs_check_of_each_object(&job.record().uniform_archives)
+            && !self.is_access_confirmed(next)
+    }
+
+    /// The inputs of `next`, if they [must be checked](Self::must_check_each) and other jobs could share that.
+    pub(super) fn unconfirmed_inputs(&self, next: NextSubShuffle, task: &Task) -> Option<InputBox> {
+        self.job(next).plan().input_box(next.index).filter(|_| self.must_check_each(next, task))
+    }
+
+    /// The copy that is asking the store about each of these `inputs`.
+    pub(super) fn running_check(&self, inputs: InputBox) -> Option<AttemptId> {
+        let mut copies = self.state.attempts.iter().filter(|running| running.is_copy());
+        let check =
+            copies.find(|copy| copy.confirms_access.is_some_and(|(asked, _)| asked == inputs));
+        check.map(|copy| copy.attempt.id)
     }
 }
 

@@ -429,6 +429,8 @@ impl DispatchRound<'_> {
             local_cache: local_cache.map(Into::into),
             resumed_order: None,
             is_access_confirmed: false,
+            uniform_archives: record.uniform_archives.clone(),
+            lister: None,
             has_untrusted_input,
             tuning: self.state.tuning,
         }
@@ -442,19 +444,19 @@ impl DispatchRound<'_> {
         gang: &[NodeId],
         desired_width: u32,
     ) {
-        let (id, confirmed) = (attempt.id, &self.dispatcher.confirmed_access);
-        let (inputs, cutoff) =
-            (self.job(next).plan().input_box(next.index), self.access_check_cutoff(next));
-        attempt.is_access_confirmed =
-            inputs.is_some_and(|inputs| confirmed.holds_since(inputs, cutoff));
-        let asks_for_all_inputs = !attempt.is_access_confirmed
-            && attempt.reuse != Reuse::Found
-            && attempt.resumed_order.is_none();
+        let (id, unconfirmed) = (attempt.id, self.unconfirmed_inputs(next, &attempt.task));
+        attempt.is_access_confirmed = self.is_access_confirmed(next);
+        let asks_for_all_inputs = attempt.reuse != Reuse::Found && attempt.resumed_order.is_none();
+        let is_in_bucket = self.job(next).estimate().store.is_some()
+            && attempt.task.needs_check_of_each_object(&[]);
+        let listed_span = self.job(next).plan().input_span(next.index).filter(|_| is_in_bucket);
         let ClusterState { coordinator, members, attempts, .. } = self.state;
         let leader = attempts.best_leader(gang, *coordinator).and_then(|node| members.peer(node));
         let leader = leader.expect("a gang has live nodes").clone();
+        attempt.lister = listed_span.and_then(|span| attempts.lister_of(span, members));
         attempts.insert(RunningAttempt {
-            confirms_access: inputs.zip(asks_for_all_inputs.then_some(self.now)),
+            confirms_access: unconfirmed.zip(asks_for_all_inputs.then_some(self.now)),
+            listed_span,
             ..RunningAttempt::new(attempt.into(), leader, desired_width, next.position)
         });
         for &node in gang {
@@ -466,12 +468,6 @@ impl DispatchRound<'_> {
     fn cache_placement(&self, next: NextSubShuffle) -> Option<CachePlacement> {
         let input_bytes = self.job(next).estimate().input_bytes;
         CachePlacement::new(self.state.members.cache_nodes(), next.job.0, input_bytes)
-    }
-
-    /// The time after which a check of access must have begun to hold for `next`.
-    fn access_check_cutoff(&self, next: NextSubShuffle) -> Instant {
-        let age = self.job(next).age(self.now).min(confirmed_access::MAX_CHECK_AGE);
-        self.now.checked_sub(age).unwrap_or(self.now)
     }
 
     fn job(&self, next: NextSubShuffle) -> &Job {

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, ops::Deref, sync::OnceLock, time::Duration};
 
 use gridshift_formats::{Catalog, InputSearch, Result, SourceArray};
-use gridshift_grid::Region;
+use gridshift_grid::{Input, Region};
 use gridshift_local_cache::{ArrayKey, ChunkKey};
 use gridshift_plan::{
     AbsentChunks, LogicalPlan, Origin, PhysicalPlan, PipelineInput, Stage, SubShuffle,
@@ -231,6 +231,16 @@ impl JobPlan {
 
     /// The local cache's keys of the first and the last input of sub-shuffle `index`, if it has any.
     pub(crate) fn first_and_last_chunk(&self, index: u64) -> Option<[ChunkKey; 2]> {
+        self.corners(index, |input| input)
+    }
+
+    /// Names the first and the last stored chunk of sub-shuffle `index`, whichever of their cells it reads.
+    /// Sub-shuffles with equal names are likely to read the same objects.
+    pub fn input_span(&self, index: u64) -> Option<[ChunkKey; 2]> {
+        self.corners(index, |input| Input { region: Region(Vec::new()), ..input })
+    }
+
+    fn corners(&self, index: u64, named: impl Fn(Input) -> Input) -> Option<[ChunkKey; 2]> {
         let sub_shuffle = self.physical.sub_shuffle(index);
         let (Some(input), [Some(array)]) = (
             self.physical.stage_of(&sub_shuffle).pipeline.stored_input(),
@@ -240,12 +250,12 @@ impl JobPlan {
         };
         let array = ArrayKey::new(array.fetched_identity(input.absent_chunks).as_bytes());
         let last = sub_shuffle.inputs().checked_sub(1)?;
-        Some([0, last].map(|input| array.chunk(&sub_shuffle.input(input))))
+        Some([0, last].map(|input| array.chunk(&named(sub_shuffle.input(input)))))
     }
 
     /// The inputs of sub-shuffle `index`, if they are all the stored chunks between two corners.
     pub(crate) fn input_box(&self, index: u64) -> Option<[ChunkKey; 2]> {
-        let corners = self.first_and_last_chunk(index)?;
+        let corners = self.input_span(index)?;
         let sub_shuffle = self.physical.sub_shuffle(index);
         let stored = self.physical.stage_of(&sub_shuffle).pipeline.stored_input()?;
         let [first, last] =

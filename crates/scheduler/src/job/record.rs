@@ -24,6 +24,8 @@ pub struct JobRecord {
     pub uid: Option<u32>,
     /// Whether a token's holder has submitted the job, and one may write any of its sources.
     pub has_untrusted_input: bool,
+    /// The archives that had uniform access when the job was submitted.
+    pub uniform_archives: Vec<Location>,
     /// What the user asked for.
     pub submission: Submission,
     /// The hash of the request and the source's metadata, as they were when DEST was claimed.

@@ -269,6 +269,7 @@ async fn job_asking(grid: &str, id: u64, user: &str, variable: u64, flags: &Requ
         token_hash: None,
         uid: None,
         has_untrusted_input: false,
+        uniform_archives: Vec::new(),
         running_in_term: None,
         spending: crate::Spending::default(),
     };

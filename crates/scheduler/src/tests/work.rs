@@ -185,9 +185,9 @@ async fn a_job_that_waits_for_an_earlier_read_checks_its_access_meanwhile() {
 #[tokio::test(start_paused = true)]
 async fn a_copy_checks_its_access_if_the_inputs_were_read_long_ago() {
     let mut cluster = TestCluster::new(Queueing::Fair);
-    let earlier = job(2, "bo", 1, "2019..2019").await;
+    let earlier = stored(&job(2, "bo", 1, "2019..2019").await);
     tokio::time::advance(Duration::from_millis(1)).await;
-    cluster.submit(1, "ada", 1, "2019..2019").await;
+    cluster.add([stored(&job(1, "ada", 1, "2019..2019").await)]);
     cluster.commit(cluster.first().unwrap().attempt.id);
     tokio::time::advance(Duration::from_mins(6)).await;
     cluster.add([earlier]);
@@ -198,14 +198,49 @@ async fn a_copy_checks_its_access_if_the_inputs_were_read_long_ago() {
 #[tokio::test(start_paused = true)]
 async fn a_copy_checks_its_access_unless_the_inputs_were_read_after_its_job_was_submitted() {
     let mut cluster = TestCluster::new(Queueing::Fair);
-    let earlier = job(2, "bo", 1, "2019..2019").await;
+    let earlier = stored(&job(2, "bo", 1, "2019..2019").await);
     tokio::time::advance(Duration::from_millis(1)).await;
-    cluster.submit(1, "ada", 1, "2019..2019").await;
+    cluster.add([stored(&job(1, "ada", 1, "2019..2019").await)]);
     tokio::time::advance(Duration::from_millis(1)).await;
-    cluster.add([earlier, job(3, "cy", 1, "2019..2019").await]);
+    cluster.add([earlier, stored(&job(3, "cy", 1, "2019..2019").await)]);
     cluster.commit(cluster.first().unwrap().attempt.id);
     for (id, is_confirmed) in [(2, true), (3, false)] {
         let copy = cluster.scheduler.state.attempts.of_job(JobId(id)).next().unwrap();
         assert!(copy.is_copy() && copy.attempt.is_access_confirmed == is_confirmed);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn copies_that_wait_for_a_check_of_their_inputs_share_the_next_one() {
+    let mut cluster = TestCluster::new(Queueing::Fair);
+    cluster.add([stored(&job(1, "ada", 1, "2019..2019").await)]);
+    cluster.commit(cluster.first().unwrap().attempt.id);
+    for id in 2..=5 {
+        tokio::time::advance(Duration::from_millis(1)).await;
+        cluster.add([stored(&job(id, "bo", 1, "2019..2019").await)]);
+    }
+    tokio::time::advance(Duration::from_millis(1)).await;
+    for are_confirmed in [&[false][..], &[false], &[true, true]] {
+        let copies = cluster.scheduler.state.attempts.iter();
+        let copies: Vec<_> = copies.map(|running| running.attempt.clone()).collect();
+        assert!(copies.iter().map(|copy| &copy.is_access_confirmed).eq(are_confirmed));
+        cluster.commit(copies[0].id);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn attempts_with_the_same_inputs_have_one_node_list_them() {
+    let mut cluster = TestCluster::new(Queueing::Fair);
+    let mut earlier = Vec::new();
+    for id in 2..=4 {
+        earlier.push(stored(&job(id, "bo", 1, "2019..2019").await));
+    }
+    tokio::time::advance(Duration::from_millis(1)).await;
+    cluster.add([stored(&job(1, "ada", 1, "2019..2019").await)]);
+    cluster.commit(cluster.first().unwrap().attempt.id);
+    cluster.add(earlier);
+    let copies = || cluster.scheduler.state.attempts.iter();
+    let listers = copies().map(|copy| copy.attempt.lister.as_ref().unwrap_or(&copy.leader).id);
+    assert_eq!(listers.collect::<std::collections::BTreeSet<_>>().len(), 1);
+    assert_eq!(copies().filter(|copy| copy.attempt.lister.is_some()).count(), 2);
 }

@@ -204,8 +204,7 @@ impl LeaderDriver {
             return Ok(Outcome::AccessChecked { is_allowed });
         }
         let sub_shuffle = &attempt.task.sub_shuffle;
-        let Attempt { task, recent_since, .. } = attempt;
-        let inputs = Inputs::open(&self.worker, &self.scope, task, *recent_since, &self.priority)?;
+        let inputs = Inputs::of_attempt(&self.worker, &self.scope, attempt, &self.priority)?;
 
         let timer = self.worker.timer(attempt, &format!("leading {}", sub_shuffle.label));
         let Some(claim) = attempt.claim else {

@@ -12,12 +12,14 @@ use gridshift_failure::{Failure, FailureKind};
 use gridshift_formats::{Result, Source};
 use gridshift_grid::Input;
 use gridshift_plan::{AbsentChunks, Origin};
-use gridshift_runtime::{Budgets, Buffer, Priority, Scope};
-use gridshift_storage::{ManifestSummary, RecentSince, StoreWatch, Version, VersionDigest};
+use gridshift_runtime::{Budgets, Buffer, Peer, Priority, ReadState, Scope};
+use gridshift_storage::{
+    AccessCheck, Location, ManifestSummary, RecentSince, StoreWatch, Version, VersionDigest,
+};
 use tokio::time::{Instant, sleep};
 
-use super::{Outcome, partly_filled::without, source_check};
-use crate::{Task, context::WorkerContext};
+use super::{Outcome, partly_filled::without, shared_look::Subject, source_check};
+use crate::{Attempt, Task, context::WorkerContext};
 
 /// How many inputs' versions a leader looks up at once without a reservation. Each takes about 250
 /// bytes.
@@ -48,6 +50,9 @@ pub struct Inputs<'a> {
     pub(super) scope: &'a Scope,
     pub(super) recent_since: RecentSince,
     pub(super) priority: &'a Priority,
+    /// See [`Attempt::lister`].
+    pub(super) lister: Option<&'a Peer>,
+    uniform_archives: &'a [Location],
 }
 
 impl<'a> Inputs<'a> {
@@ -60,12 +65,36 @@ impl<'a> Inputs<'a> {
         priority: &'a Priority,
     ) -> Result<Self> {
         let source = worker.open_source(task, recent_since)?;
-        Ok(Self { source, task, worker, scope, recent_since, priority })
+        Ok(Self {
+            source,
+            task,
+            worker,
+            scope,
+            recent_since,
+            priority,
+            lister: None,
+            uniform_archives: &[],
+        })
+    }
+
+    /// The inputs of `attempt`.
+    pub fn of_attempt(
+        worker: &'a WorkerContext,
+        scope: &'a Scope,
+        attempt: &'a Attempt,
+        priority: &'a Priority,
+    ) -> Result<Self> {
+        let inputs = Self::open(worker, scope, &attempt.task, attempt.recent_since, priority)?;
+        Ok(Self {
+            lister: attempt.lister.as_ref(),
+            uniform_archives: &attempt.uniform_archives,
+            ..inputs
+        })
     }
 
     /// The inputs of another `task` than the attempt's own.
     pub(super) fn of_other(&self, task: &'a Task) -> Result<Self> {
-        Ok(Self { source: self.worker.open_source(task, self.recent_since)?, task, ..*self })
+        Self::open(self.worker, self.scope, task, self.recent_since, self.priority)
     }
 
     /// The key of an input chunk, for messages.
@@ -92,7 +121,8 @@ impl<'a> Inputs<'a> {
     ) -> Result<Vec<Version>> {
         let count = digest.recent.map_or(0, |recent| recent.count);
         let since = digest.checked_in(self.recent_since);
-        let then = Self { source: self.worker.open_source(self.task, since)?, ..*self };
+        let source = self.worker.open_source(self.task, since)?;
+        let then = Self { source, recent_since: since, ..*self };
         // If more files count as recent than did then, the digest cannot match, and there may be a
         // whole archive of them. One more is read, so that a single change can still be named.
         then.hash_recent(without(then.listed().await?, left_out), count as usize + 1).await
@@ -145,6 +175,14 @@ impl<'a> Inputs<'a> {
 
     /// The current version of each input, as a listing shows it. Reads no data.
     pub(super) async fn listed(&self) -> Result<Vec<Version>> {
+        match Box::pin(self.ask_lister(Subject::Inputs)).await {
+            Some(versions) => Ok(versions),
+            None => self.listed_here().await,
+        }
+    }
+
+    /// Like [`Self::listed`], with this node's own requests.
+    pub(super) async fn listed_here(&self) -> Result<Vec<Version>> {
         let mut versions = Vec::new();
         let reservation = self.reserve_for_listing();
         let reserved = reservation.as_ref().map_or(0, Buffer::leftover_bytes) / LISTED_INPUT_BYTES;
@@ -223,12 +261,20 @@ impl<'a> Inputs<'a> {
         self.scope.blocking(move || (source.check_present(&input), permit).0).await
     }
 
-    /// Fails if the store denies reading an input with one of these `numbers`.
+    /// Fails if the store denies reading an input with one of these `numbers`. Like reads, the requests
+    /// wait for the attempt's turn at the store.
     pub async fn check_readable(&self, numbers: Range<u32>) -> Result<()> {
+        let budgets = &self.worker.budgets;
+        let turn = budgets.priority_gate.enter(self.priority.clone());
+        if self.task.needs_check_of_each_object(self.uniform_archives) {
+            turn.set_store(self.scope.host().stores().store_id(self.task.arrays[0].location()));
+            turn.set_state(ReadState::Reading);
+        }
+        let check = AccessCheck::new(budgets.capacity.fetch_limits(turn), self.uniform_archives);
         let (end, len) = (numbers.end, UNRESERVED_VERSION_LOOKUPS as usize);
         for first in numbers.step_by(len) {
             let inputs = (first..end).take(len).map(|input| self.task.sub_shuffle.input(input));
-            self.source.check_readable(&inputs.collect::<Vec<_>>()).await?;
+            self.source.check_readable(&inputs.collect::<Vec<_>>(), &check).await?;
         }
         Ok(())
     }
@@ -242,6 +288,9 @@ impl<'a> Inputs<'a> {
 
     /// Fails if the source's metadata or labels no longer match the plan.
     pub(super) async fn check_metadata(&self) -> Result<(), Outcome> {
+        if Box::pin(self.ask_lister(Subject::Metadata)).await.is_some() {
+            return Ok(());
+        }
         for array in &self.task.arrays {
             source_check::check(self.worker, self.scope.host(), array).await?;
         }

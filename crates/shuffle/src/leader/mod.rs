@@ -14,13 +14,14 @@ mod partly_filled;
 mod recheck;
 mod recount;
 mod second_look;
+mod shared_look;
 mod source_check;
 mod state;
 mod undecodable;
 mod update;
 
-pub(crate) use self::driver::LeaderDriver;
 pub use self::inputs::Inputs;
+pub(crate) use self::{driver::LeaderDriver, shared_look::SharedLook};
 pub use self::{
     outcome::{LeaderStatus, Outcome, Progress},
     recheck::{Question, Recheck},

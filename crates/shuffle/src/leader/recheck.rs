@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::{join_all, try_join_all};
 use gridshift_failure::{Failure, FailureKind};
 use gridshift_grid::Region;
 use gridshift_runtime::{Priority, Rpc, Scope};
@@ -25,16 +26,14 @@ pub enum Question {
     Recount(Vec<u32>, Region),
 }
 
-/// Asks a node to look at the source of a committed sub-shuffle.
+/// Asks a node to look at the source of some committed sub-shuffles. They share what requests they can.
 #[derive(Serialize, Deserialize)]
 #[expect(clippy::unsafe_derive_deserialize, reason = "that code is inside `select!`")]
 pub struct Recheck {
     /// The id of the job that is about to end.
     pub job: u64,
-    /// The sub-shuffle's task.
-    pub task: Task,
-    /// What is to be found out.
-    pub question: Question,
+    /// Each sub-shuffle's task, and what is to be found out.
+    pub questions: Vec<(Task, Question)>,
     /// Files that have changed since then are not yet at rest.
     pub recent_since: RecentSince,
     /// Whether a user may have written the input, so that only a child process may decode it.
@@ -43,7 +42,7 @@ pub struct Recheck {
 
 impl Rpc for Recheck {
     const METHOD: u8 = 25;
-    /// With any outcome but `Failed`, another node may do better.
+    /// The sum of their counts. With any outcome but `Failed`, another node may do better.
     type Response = Result<Recount, Outcome>;
 }
 
@@ -52,18 +51,7 @@ impl Recheck {
     pub async fn run(&self, worker: &WorkerContext, scope: &Scope) -> Result<Recount, Outcome> {
         // The job has no place in the queue any more, and the first one there may keep its cores for hours.
         let (watch, priority) = (StoreWatch::default(), Priority::default());
-        let check = Box::pin(async {
-            let inputs = Inputs::open(worker, scope, &self.task, self.recent_since, &priority)?;
-            match &self.question {
-                Question::IsUnchanged(manifest) => {
-                    inputs.check_committed(manifest).await?;
-                    inputs.check_metadata().await.map(|()| Recount::of(manifest))
-                }
-                Question::Recount(numbers, region) => {
-                    Box::pin(inputs.recount(region, numbers, !self.has_untrusted_input)).await
-                }
-            }
-        });
+        let check = Box::pin(self.answer_all(worker, scope, &priority));
         let check = panics::as_error(check, || {
             format!("looking at the source of job {:016x} again", self.job)
         });
@@ -78,6 +66,44 @@ impl Recheck {
             () = silence => {
                 let problem = "the source does not answer, so it may have changed since it was read";
                 Err(Outcome::Resigned(Failure::new(FailureKind::StoreFailed, problem)))
+            }
+        }
+    }
+
+    async fn answer_all(
+        &self,
+        worker: &WorkerContext,
+        scope: &Scope,
+        priority: &Priority,
+    ) -> Result<Recount, Outcome> {
+        let (mut opened, mut compared) = (Vec::new(), Vec::new());
+        for (task, question) in &self.questions {
+            opened
+                .push((Inputs::open(worker, scope, task, self.recent_since, priority)?, question));
+        }
+        let answers = opened.iter().map(|(inputs, question)| self.answer(inputs, question));
+        let mut sum = Recount::default();
+        for (counted, (inputs, question)) in join_all(answers).await.into_iter().zip(&opened) {
+            sum = sum + counted?;
+            compared.extend(matches!(question, Question::IsUnchanged(_)).then_some(inputs));
+        }
+        // Metadata that was written to is read in a subprocess, so that is done for one at a time.
+        let looks = compared.iter().map(|inputs| inputs.is_metadata_untouched());
+        for (is_untouched, inputs) in try_join_all(looks).await?.into_iter().zip(&compared) {
+            if !is_untouched {
+                inputs.check_metadata().await?;
+            }
+        }
+        Ok(sum)
+    }
+
+    async fn answer(&self, inputs: &Inputs<'_>, question: &Question) -> Result<Recount, Outcome> {
+        match question {
+            Question::IsUnchanged(manifest) => {
+                inputs.check_committed(manifest).await.map(|()| Recount::of(manifest))
+            }
+            Question::Recount(numbers, region) => {
+                Box::pin(inputs.recount(region, numbers, !self.has_untrusted_input)).await
             }
         }
     }

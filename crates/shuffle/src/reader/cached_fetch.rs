@@ -7,17 +7,21 @@
 //! The leader lists every input's version when the attempt starts, and commits only what was read in
 //! those versions. A hit is used only if it has that version. So it is exactly what an uncached read
 //! would have had to return, if the store still allows that read. A listing does not show that, so
-//! each object behind a hit costs a request for one byte (journal 782). A cold read of an object
-//! store does not ask the leader, and so does not wait for the listing.
+//! each object behind a hit costs a request for one byte, unless its archive has uniform access
+//! (journal 782). A cold read of an object store does not ask the leader, and so does not wait for the listing.
 
-use std::{collections::BTreeSet, ops::Range, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    ops::Range,
+    sync::{Arc, OnceLock},
+};
 
 use futures::{TryStreamExt, executor::block_on, future::join, stream};
 use gridshift_formats::{ChunkForm, FetchMemory, FetchedChunk, Pieces, Result, Source};
 use gridshift_grid::Input;
 use gridshift_local_cache::{CacheLookup, CachePlacement, ChunkCopy, ChunkKey, ChunkQuery};
 use gridshift_runtime::{Budgets, Buffer, Peer, Reservation, Rpc, size_class};
-use gridshift_storage::{FetchLimits, StoreId, Version};
+use gridshift_storage::{AccessCheck, FetchLimits, StoreId, Version};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -61,6 +65,8 @@ pub(crate) struct CachedFetch {
     is_blocking: bool,
     /// The inputs that are read from the store, whatever is cached.
     distrusted: Mutex<BTreeSet<u32>>,
+    /// The one check of permissions that all rounds are part of.
+    access: OnceLock<AccessCheck>,
 }
 
 impl CachedFetch {
@@ -100,6 +106,7 @@ impl CachedFetch {
                 leader,
                 is_blocking,
                 distrusted,
+                access: OnceLock::new(),
             },
             fetching,
         ))
@@ -202,9 +209,11 @@ impl CachedFetch {
     ) -> bool {
         let cached = inputs.iter().zip(hits).filter(|(_, hit)| hit.is_some());
         let cached: Vec<_> = cached.map(|(input, _)| input.clone()).collect();
+        let new_check =
+            || AccessCheck::new(context.fetch_limits(), &context.attempt.uniform_archives);
         cached.is_empty()
             || context.attempt.is_access_confirmed
-            || self.source.check_readable(&cached).await.is_ok()
+            || self.source.check_readable(&cached, self.access.get_or_init(new_check)).await.is_ok()
     }
 
     /// Completes a round with the `inputs` that are not among the `hits`.

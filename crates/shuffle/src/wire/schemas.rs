@@ -26,6 +26,7 @@ fn messages() {
         with_call::<LookUpVersions>,
         with_call::<SourceCheck>,
         with_call::<Recheck>,
+        with_call::<crate::leader::SharedLook>,
         with_call::<super::FindCheckpoints>,
     ];
     // `Probe` is declared in the runtime.

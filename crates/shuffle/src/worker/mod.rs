@@ -35,7 +35,7 @@ use crate::{
     Assignment, Attempt, CopyContext, LeaderStatus, NodeResources, Recheck, ResultCache,
     WorkerContext,
     context::EndedAttempt,
-    leader::LeaderDriver,
+    leader::{LeaderDriver, SharedLook},
     wire::{
         FindCheckpoints, Leaving, LookUpVersions, PollLeader, Report,
         link::{self, FeedbackMessage, FrameHandler, IncomingFrame},
@@ -188,6 +188,8 @@ impl Worker {
                 None => {}
             }
         }
+        // A check of access waits for its turn at the store with one of these priorities.
+        self.context.budgets.priority_gate.recheck();
         self.assigned.notify_waiters();
     }
 
@@ -355,6 +357,9 @@ impl Worker {
         {
             let newest = async { leader(attempt)?.find_checkpoints(&shards).await }.await;
             return Some(FindCheckpoints::encode_response(&newest));
+        }
+        if let Some(look) = SharedLook::decode_request(request) {
+            return Some(SharedLook::encode_response(&look.run(&self.context, &self.scope).await));
         }
         if let Some(recheck) = Recheck::decode_request(request) {
             return Some(Recheck::encode_response(&recheck.run(&self.context, &self.scope).await));

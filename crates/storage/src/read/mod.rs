@@ -6,16 +6,18 @@
 pub(crate) mod bulk_stat;
 pub(crate) mod download;
 pub(crate) mod list;
+pub(crate) mod lookup;
+pub(crate) mod permissions;
 pub(crate) mod recent;
 mod revalidate;
 pub(crate) mod server_clock;
+pub(crate) mod shared_lookups;
 mod stamp;
 pub(crate) mod stamp_tick;
 pub(crate) mod start;
 pub(crate) mod version;
 
 use std::{
-    collections::BTreeSet,
     fs::File,
     io::{self, ErrorKind},
     ops::Range,
@@ -32,8 +34,7 @@ use object_store::{ObjectStore, ObjectStoreExt, path::Path as Key};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
 use self::{
-    bulk_stat::bulk_stat,
-    download::{Download, DownloadError, RemoteReader, version_of_tag},
+    download::{Download, DownloadError, RemoteReader},
     recent::UnsettledDevices,
     stamp::Stamp,
 };
@@ -44,8 +45,6 @@ use crate::{
     watch, with_retries,
 };
 
-/// How many HEAD requests one lookup of versions has in flight.
-const CONCURRENT_HEADS: usize = 64;
 /// On how many threads one lookup of versions calls `stat`, which on Lustre or NFS is a round trip.
 const CONCURRENT_STATS: usize = 16;
 /// A thread is not worth waking for fewer files (journal 1646).
@@ -298,8 +297,8 @@ impl ObjectReader {
 
     /// The version of each of `keys`, without blocking the runtime.
     pub async fn versions(&self, keys: Vec<String>) -> Result<Vec<Version>> {
-        if self.are_remote() {
-            return self.look_up(keys, CONCURRENT_HEADS).await;
+        if let ReadBackend::Store(remote) = &self.backend {
+            return self.look_up(remote, keys).await;
         }
         let share = keys.len().div_ceil(CONCURRENT_STATS).max(MIN_STATS_PER_THREAD);
         let each = keys.chunks(share).map(|keys| {
@@ -308,50 +307,12 @@ impl ObjectReader {
                 if let ReadBackend::FileReader(reader) = &files.backend {
                     revalidate::folders_of(&reader.root, &keys, reader.confined);
                 }
-                futures::executor::block_on(files.look_up(keys, 1))
+                let each = stream::iter(&keys).then(|key| with_retries(|| files.version(key)));
+                futures::executor::block_on(each.try_collect::<Vec<_>>())
             })
         });
         let each = try_join_all(each).await.map_err(|error| self.failed("", error.into()))?;
         Ok(each.into_iter().collect::<Result<Vec<_>>>()?.concat())
-    }
-
-    /// Fails if an object store denies reading one of `keys`. It asks for one byte of each, `at_once`
-    /// at a time. Files need no check, since a change of permissions changes their version.
-    pub async fn check_readable(&self, keys: BTreeSet<String>, at_once: usize) -> Result<()> {
-        let check = |key: String| async move {
-            let read = || async {
-                let Some(body) = self.get(&key, ByteSpan::Range(0..1)).await? else {
-                    return Ok(());
-                };
-                body.read().await.map(drop)
-            };
-            // A web server may serve whole objects, and no ranges.
-            with_retries(read).await.or_else(|error: Error| {
-                if error.is_denial() || error.is_transient() { Err(error) } else { Ok(()) }
-            })
-        };
-        let keys = stream::iter(keys.into_iter().filter(|_| self.are_remote()).map(Ok));
-        keys.try_for_each_concurrent(at_once, check).await
-    }
-
-    async fn look_up(&self, keys: Vec<String>, at_once: usize) -> Result<Vec<Version>> {
-        let found = self.bulk_stat(&keys).await;
-        let each = |(key, found): (String, Option<Version>)| async move {
-            match found {
-                Some(version) => Ok(version),
-                None => with_retries(|| self.version(&key)).await,
-            }
-        };
-        stream::iter(keys.into_iter().zip(found)).map(each).buffered(at_once).try_collect().await
-    }
-
-    /// The versions of those `keys` that a few listings show.
-    async fn bulk_stat(&self, keys: &[String]) -> Vec<Option<Version>> {
-        let ReadBackend::Store(RemoteReader { store, .. }) = &self.backend else {
-            return vec![None; keys.len()];
-        };
-        let keys: Vec<_> = keys.iter().map(|key| Key::parse(key).unwrap_or_default()).collect();
-        bulk_stat(&**store, &keys, version_of_tag).await
     }
 
     fn if_present<T>(&self, key: &str, outcome: object_store::Result<T>) -> Result<Option<T>> {

@@ -38,7 +38,7 @@ impl HttpService for HedgingClient {
         if ![Method::GET, Method::HEAD].contains(request.method()) {
             return self.inner.execute(request).await;
         }
-        let BucketTraffic { window, reads, listings } = &*self.traffic;
+        let BucketTraffic { window, reads, listings, .. } = &*self.traffic;
         let query = request.uri().query().unwrap_or_default();
         let is_listing =
             ["list-type=", "comp=list", "uploads="].iter().any(|word| query.contains(word));

@@ -48,6 +48,7 @@ pub use self::{
     credentials::credentials_known_to_child,
     window::RequestPermit,
 };
+use crate::read::{lookup::Described, shared_lookups::SharedLookups};
 
 /// The state of this process's requests to one bucket, shared by all jobs.
 #[derive(Debug, Default)]
@@ -58,6 +59,8 @@ pub struct BucketTraffic {
     /// The hedging of listings. They take far longer than reads, so they have their own latency
     /// estimate.
     pub(crate) listings: Hedging,
+    /// The lookups of versions that are under way.
+    pub(crate) lookups: SharedLookups<Vec<Described>>,
 }
 
 /// Decides when one caller may send requests to a store that other callers need more urgently.

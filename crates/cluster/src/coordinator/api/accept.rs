@@ -288,6 +288,7 @@ impl Acceptor {
             token_hash,
             uid,
             has_untrusted_input,
+            uniform_archives: policy.uniform_archives().cloned().collect(),
             submission,
             request_hash,
             claim,

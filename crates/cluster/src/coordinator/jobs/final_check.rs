@@ -5,6 +5,8 @@
 //! [lose nothing](super::losses).
 
 use std::{
+    future::ready,
+    ops::Range,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -12,19 +14,27 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use gridshift_failure::{Failure, FailureKind};
 use gridshift_runtime::Rpc;
-use gridshift_scheduler::{EndReason, Job};
+use gridshift_scheduler::{EndReason, Job, JobPlan};
 use gridshift_shuffle::{Outcome, Question, Recheck, Recount, WorkerContext};
 use gridshift_storage::{Claim, ManifestSummary, RecentSince};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Planner;
 use crate::{JobState, coordinator::context::CoordinatorContext};
 
-/// How many sub-shuffles of one job have their inputs looked up at once.
+/// How many sub-shuffles of one job have their inputs counted again at once.
 pub(super) const CONCURRENT_CHECKS: usize = 4;
+/// The most sub-shuffles that one node checks at once.
+const MAX_BATCH_SUB_SHUFFLES: u64 = 16;
+/// A batch ends once it has this many different inputs: three hourly years.
+const MAX_BATCH_INPUTS: u64 = 20_000;
+/// Each task of a batch may be as large as the plan, and together they may take this much memory.
+const MAX_BATCH_BYTES: u64 = 4 << 20;
+/// The most nodes that check the batches of one job at once.
+const MAX_CHECKING_NODES: usize = 16;
 /// How often one sub-shuffle's check is tried at least. The next node makes each try, since any one may be sick.
 const MIN_TRIES: usize = 3;
 /// A store that fails at once is tried for this long, so that a short outage fails no complete job.
@@ -67,18 +77,34 @@ impl FinalCheck {
         if is_checked && !was_cancelled && !job.record().subscribers.has_joined() {
             return Ok(());
         }
-        let turn = AtomicUsize::default();
-        let check = |number: usize| {
-            let manifest = &manifests[number];
-            self.check(
-                job,
-                manifest.sub_shuffle,
-                Question::IsUnchanged(manifest.clone().into()),
-                &turn,
-            )
-            .map_ok(drop)
+        let (plan, all) =
+            (job.plan().clone(), manifests.iter().map(|manifest| manifest.sub_shuffle));
+        let indices: Vec<_> = all.collect();
+        let batches = self.context.scope.blocking(move || batches(&plan, &indices)).await;
+        let recheck = |batch: Range<usize>| {
+            let question = |manifest: &ManifestSummary| {
+                (manifest.sub_shuffle, Question::IsUnchanged(manifest.clone().into()))
+            };
+            self.recheck(job, manifests[batch].iter().map(question).collect())
         };
-        stream::iter(0..manifests.len()).map(check).buffered(CONCURRENT_CHECKS).try_collect().await
+        // Each node has one brief try at a batch. Whatever does not pass there is checked with all patience.
+        let nodes = self.context.scheduler.read(|scheduler| scheduler.members().peers().count());
+        let is_in_bucket = job.record().submission.source.as_path().is_none();
+        let mut left = batches.clone();
+        if let Some(nodes) = nodes.filter(|&nodes| is_in_bucket && nodes > 1 && batches.len() > 1) {
+            let brief_try = |(number, batch): (usize, Range<usize>)| async move {
+                let recheck = recheck(batch.clone()).await;
+                let answer = timeout(self.context.timeouts.peer(), self.ask(job, number, &recheck));
+                (!matches!(Box::pin(answer).await, Ok(Ok(_)))).then_some(batch)
+            };
+            let tries = stream::iter(batches.into_iter().enumerate()).map(brief_try);
+            left = tries.buffered(nodes.min(MAX_CHECKING_NODES)).filter_map(ready).collect().await;
+        }
+        let turn = AtomicUsize::default();
+        for batch in left {
+            self.ask_patiently(job, &recheck(batch).await, &turn).await?;
+        }
+        Ok(())
     }
 
     /// Asks a `question` about the sub-shuffle `index`. `turn` counts the nodes that have given up on the job's checks.
@@ -89,23 +115,39 @@ impl FinalCheck {
         question: Question,
         turn: &AtomicUsize,
     ) -> Result<Recount, Failure> {
+        self.ask_patiently(job, &self.recheck(job, vec![(index, question)]).await, turn).await
+    }
+
+    /// The request that asks these `questions`, each about the sub-shuffle with its index.
+    async fn recheck(&self, job: &Job, questions: Vec<(u64, Question)>) -> Recheck {
         let plan = job.plan().clone();
-        let task = self.context.scope.blocking(move || plan.task_at(index)).await;
-        let recheck = Recheck {
+        let with_task = move |(index, question)| (plan.task_at(index), question);
+        let with_tasks = move || questions.into_iter().map(with_task).collect::<Vec<_>>();
+        let questions = self.context.scope.blocking(with_tasks).await;
+        let mut tasks = questions.iter().map(|(task, _)| task);
+        Recheck {
             job: job.id().0,
-            has_untrusted_input: job.record().distrusts_input_of(&task.pipeline),
-            task,
-            question,
+            has_untrusted_input: tasks.any(|task| job.record().distrusts_input_of(&task.pipeline)),
+            questions,
             recent_since: RecentSince::ago(self.settle_time),
-        };
+        }
+    }
+
+    /// Asks one node after another, until one can answer or the source has been out for too long.
+    async fn ask_patiently(
+        &self,
+        job: &Job,
+        recheck: &Recheck,
+        turn: &AtomicUsize,
+    ) -> Result<Recount, Failure> {
         let (mut tries, began) = (0, Instant::now());
         loop {
             let node = turn.load(Relaxed);
             tries += 1;
             let answer = tokio::select! {
                 biased;
-                answer = self.ask(job, node, &recheck) => answer,
-                Some(counted) = Box::pin(self.hedge(job, node + 1, &recheck)) => {
+                answer = self.ask(job, node, recheck) => answer,
+                Some(counted) = Box::pin(self.hedge(job, node + 1, recheck)) => {
                     turn.fetch_max(node + 1, Relaxed);
                     Ok(counted)
                 }
@@ -154,4 +196,26 @@ impl FinalCheck {
             Outcome::Resigned(Failure::new(FailureKind::NodesLost, problem))
         })?
     }
+}
+
+/// Cuts the sub-shuffles with these `indices` into batches that one node checks together. This blocks.
+fn batches(plan: &JobPlan, indices: &[u64]) -> Vec<Range<usize>> {
+    let max_len = (MAX_BATCH_BYTES / plan.memory_bytes).clamp(1, MAX_BATCH_SUB_SHUFFLES) as usize;
+    let (mut batches, mut inputs, mut last_span) = (Vec::<Range<usize>>::new(), 0, None);
+    for (number, &index) in indices.iter().enumerate() {
+        let span = plan.input_span(index);
+        let has_same_inputs = span.is_some() && span == std::mem::replace(&mut last_span, span);
+        let own = u64::from(plan.physical.sub_shuffle(index).inputs());
+        match batches.last_mut() {
+            Some(batch) if batch.len() < max_len && has_same_inputs => batch.end += 1,
+            Some(batch) if batch.len() < max_len && inputs < MAX_BATCH_INPUTS => {
+                (batch.end, inputs) = (batch.end + 1, inputs + own);
+            }
+            _ => {
+                batches.push(number..number + 1);
+                inputs = own;
+            }
+        }
+    }
+    batches
 }
