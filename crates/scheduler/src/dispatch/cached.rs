@@ -184,7 +184,8 @@ fn copy_width(task: &Task, checks_each: bool) -> usize {
     let batches = (task.max_result_bytes() / COPY_BATCH_BYTES)
         .max(task.result_files() / COPY_BATCH_FILES as u64)
         .min(task.sub_shuffle.shards().into());
-    let checked = if checks_each { task.sub_shuffle.inputs() } else { 0 };
+    let is_stored = task.arrays.iter().any(|array| !array.is_constant());
+    let checked = if checks_each && is_stored { task.sub_shuffle.inputs() } else { 0 };
     let checkers = checked.div_ceil(CHECKED_INPUTS_PER_NODE) as usize;
     (batches as usize / 2).max(checkers).clamp(1, MAX_COPY_NODES)
 }
