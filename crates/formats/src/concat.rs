@@ -9,7 +9,9 @@ use gridshift_plan::{Concatenation, SplitAxis};
 use gridshift_storage::{AccessCheck, FetchLimits, Location, Version};
 use parking_lot::Mutex;
 
-use crate::{FetchMemory, FetchedChunk, MappedSource, ReadBuffers, ReadMemory, Result, Source};
+use crate::{
+    FetchMemory, FetchedChunk, MappedSource, ReadBuffers, ReadMemory, Result, Source, Wanted,
+};
 
 /// How many parts are asked at once for the versions of their chunks.
 const CONCURRENT_LOOKUPS: usize = 4;
@@ -98,7 +100,9 @@ impl ConcatSource {
         let (Part { source, is_fetched, .. }, input) = self.locate(input);
         let inputs = &[input];
         if *is_fetched {
-            return Ok(source.fetch(inputs, into, into.len(), limits.clone()).await?[0]);
+            return Ok(source
+                .fetch(inputs, &[Wanted::ALL], into, into.len(), limits.clone())
+                .await?[0]);
         }
         Ok(FetchedChunk::stored(source.versions(inputs).await?[0], Some(0)))
     }
@@ -128,6 +132,7 @@ impl Source for ConcatSource {
     async fn fetch(
         &self,
         inputs: &[Input],
+        _: &[Wanted],
         into: &mut [u8],
         stride: usize,
         limits: FetchLimits,

@@ -18,6 +18,7 @@
 #![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 
 mod cf;
+mod chunk_parts;
 mod codec;
 mod concat;
 mod error;
@@ -76,7 +77,7 @@ pub use sink::{ResultSink, TileEncoder, request_hash, result_metadata};
 pub use source::{
     ArrayDescriptor, Attributes, Catalog, CatalogQuery, ChunkForm, Coordinate, CoordinateValues,
     FetchMemory, FetchedChunk, InputRead, ReadBuffers, ReadMemory, Source, SourceOpener,
-    SourceSchema, read_chunks,
+    SourceSchema, Wanted, read_chunks,
 };
 pub use synthetic::{SynthOptions, Synthetic, write_synthetic};
 pub use zarr::write::{

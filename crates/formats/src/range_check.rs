@@ -13,9 +13,9 @@ use gridshift_storage::{AccessCheck, FetchLimits, Location, Version};
 
 use crate::{
     FetchMemory, FetchedChunk, Pieces, ReadBuffers, ReadMemory, Result, Source, SourceArray,
-    SourceError,
+    SourceError, Wanted,
     cf::valid_range::{Bounds, unpacked},
-    source::wanted_bytes,
+    chunk_parts::ChunkSelection,
 };
 
 /// How many elements are compared at once, on the stack.
@@ -61,7 +61,7 @@ impl RangeCheck {
     }
 
     /// Checks the `elements` of `chunk`, of which only those in `wanted` need have been decoded.
-    fn check(&self, chunk: &Input, wanted: Option<&Region>, elements: &[u8]) -> Result<()> {
+    fn check(&self, chunk: &Input, wanted: Option<&Wanted>, elements: &[u8]) -> Result<()> {
         let packing = self.packing_of(chunk);
         let Some(RangeRule::Checked(stored)) = packing.range_rule else { return Ok(()) };
         let is_unpacked = self.input.encoding.range_rule == Some(RangeRule::CheckedInEachFile);
@@ -69,16 +69,12 @@ impl RangeCheck {
         // The chunks of a held input are stored ones, and not those of its view.
         let view = self.input.view.as_ref().filter(|_| self.input.is_held);
         let hull = view.map_or_else(|| self.selected.clone(), |view| view.hull(&self.selected));
-        let region = hull.intersect(&chunk.region);
-        let Some(region) = region.and_then(|region| region.intersect(wanted.unwrap_or(&region)))
-        else {
-            return Ok(());
-        };
+        let Some(region) = hull.intersect(&chunk.region) else { return Ok(()) };
+        let wanted = wanted.unwrap_or(&Wanted::ALL).within(&region);
         let is_selected = |index: &[u64]| {
-            region.0.iter().zip(index).all(|(range, index)| range.contains(index))
-                && view.is_none_or(|view| shows(view, &self.selected, index))
+            wanted.contains(index) && view.is_none_or(|view| shows(view, &self.selected, index))
         };
-        let span = wanted_bytes(chunk, &region, 1);
+        let span = ChunkSelection::of_all(&chunk.region, &wanted).span();
         let Some(number) = self.first_outside(bounds, (&chunk.region, elements), span, is_selected)
         else {
             return Ok(());
@@ -189,11 +185,12 @@ impl Source for RangeCheck {
     async fn fetch(
         &self,
         inputs: &[Input],
+        wanted: &[Wanted],
         into: &mut [u8],
         stride: usize,
         limits: FetchLimits,
     ) -> Result<Vec<FetchedChunk>> {
-        self.source.fetch(inputs, into, stride, limits).await
+        self.source.fetch(inputs, wanted, into, stride, limits).await
     }
 
     fn request_window(&self) -> u32 {
@@ -204,12 +201,12 @@ impl Source for RangeCheck {
         self.source.stored_size(input)
     }
 
-    fn pieces(&self, input: &Input, wanted: &Region) -> Option<Pieces> {
+    fn pieces(&self, input: &Input, wanted: &Wanted) -> Option<Pieces> {
         self.source.pieces(input, wanted)
     }
 
-    fn narrow(&self, input: Input, wanted: &Region) -> Input {
-        self.source.narrow(input, wanted)
+    fn reads_parts(&self) -> bool {
+        self.source.reads_parts()
     }
 
     async fn versions(&self, inputs: &[Input]) -> Result<Vec<Version>> {

@@ -12,7 +12,7 @@ use std::{
 use gridshift_failure::{Failure, FailureKind};
 use gridshift_grid::{Dataset, Encoding, Input, Region, Times, index::length};
 use gridshift_plan::AbsentChunks;
-use gridshift_storage::{Location, StoreProvider};
+use gridshift_storage::{FetchLimits, Location, StoreProvider};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
@@ -20,11 +20,10 @@ use tokio::runtime::Handle;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{
-    Catalog, Error, Result, Source, SourceArray,
+    Catalog, Error, Result, Source, SourceArray, Wanted,
     cf::decode::{bits_of, masked_value},
     input_records::seconds_of,
     parts::{TaggedPart, time_of},
-    read_chunks,
 };
 
 /// The most that the chunks of all threads take at once, unless one chunk is larger.
@@ -261,12 +260,13 @@ impl<'a> OpenPart<'a> {
     /// What the values in the chunk of these `slabs` add to the hash of each step.
     fn values_of(&self, slabs: &[&Slab]) -> Result<BTreeMap<usize, u64>> {
         let wanted = Region(slabs.iter().map(|slab| span_of(&slab.indices)).collect());
-        let input = self.source.narrow(chunk_of(slabs), &wanted);
+        let (inputs, wanted) = ([chunk_of(slabs)], Some(&Wanted::from(&wanted)));
+        let (input, limits) = (&inputs[0], FetchLimits::default());
         let len = input.region.elements() as usize * self.encoding.dtype.bytes();
         // Readers write whole elements, so the buffer is aligned for the widest.
         let (mut words, mut hashes) = (vec![0_u64; len.div_ceil(8)], BTreeMap::new());
         let bytes = &mut bytemuck::cast_slice_mut(&mut words)[..len];
-        match read_chunks(&*self.source, std::slice::from_ref(&input), bytes, len) {
+        match self.source.fetch_and_read(&inputs, wanted, (bytes, len), &mut Vec::new(), limits) {
             Ok(_) => self.add(bytes, (slabs, &input.region.0), self.outer, &mut hashes),
             // A damaged chunk adds nothing, and so counts as changed.
             Err(error) if Failure::from(&error).kind == FailureKind::CorruptInput => {}

@@ -8,10 +8,10 @@ use gridshift_plan::{PipelineInput, View};
 use gridshift_reduce::{Stride, copy_strided};
 use gridshift_storage::{AccessCheck, FetchLimits, Location, Version};
 
-use crate::{FetchMemory, FetchedChunk, Pieces, ReadBuffers, ReadMemory, Result, Source};
+use crate::{FetchMemory, FetchedChunk, Pieces, ReadBuffers, ReadMemory, Result, Source, Wanted};
 
-/// An upper bound on the coordinates of one stored chunk.
-const CHUNK_ENTRY_BYTES: u64 = 256;
+/// An upper bound on the coordinates of one stored chunk, and of what is wanted of it.
+const CHUNK_ENTRY_BYTES: u64 = 4 << 10;
 
 /// The chunks of a [`View`] of another source. Each has the version of its stored chunk.
 pub struct ViewSource {
@@ -34,6 +34,16 @@ impl ViewSource {
 
     fn stored_chunks(&self, inputs: &[Input]) -> Vec<Input> {
         inputs.iter().map(|input| self.view.stored_chunk(input)).collect()
+    }
+
+    /// The stored elements behind the `wanted` ones of `input`. A caller that wants all may be the local
+    /// cache, which keeps the whole stored chunk.
+    fn stored_elements(&self, input: &Input, wanted: &Wanted) -> Wanted {
+        if *wanted == Wanted::ALL {
+            return Wanted::ALL;
+        }
+        let region = wanted.hull(&input.region);
+        Wanted::new(self.view.ranges(region.as_ref().unwrap_or(&input.region)))
     }
 
     /// `memory` of the stored source for so many `inputs`. A chunk of the view has no room for the
@@ -98,11 +108,16 @@ impl Source for ViewSource {
     async fn fetch(
         &self,
         inputs: &[Input],
+        wanted: &[Wanted],
         into: &mut [u8],
         stride: usize,
         limits: FetchLimits,
     ) -> Result<Vec<FetchedChunk>> {
-        self.stored.fetch(&self.stored_chunks(inputs), into, stride, limits).await
+        let each =
+            inputs.iter().zip(wanted).map(|(input, wanted)| self.stored_elements(input, wanted));
+        self.stored
+            .fetch(&self.stored_chunks(inputs), &each.collect::<Vec<_>>(), into, stride, limits)
+            .await
     }
 
     fn request_window(&self) -> u32 {
@@ -110,13 +125,14 @@ impl Source for ViewSource {
     }
 
     fn read(&self, inputs: &[Input], buffers: ReadBuffers) -> Result<Vec<Version>> {
-        let ReadBuffers { into, stride, fetched, stored, stored_stride, scratch, .. } = buffers;
+        let ReadBuffers { into, stride, wanted, fetched, stored, stored_stride, scratch } = buffers;
         let (decoded, scratch) = scratch.split_at_mut(self.chunk_bytes as usize);
         let is_in_place = (self.stored.fetch_memory(1, self.chunk_bytes))
             .is_some_and(|memory| memory.stored_stride_bytes.is_none());
         let mut versions = Vec::with_capacity(inputs.len());
         for (at, input) in inputs.iter().enumerate() {
-            let (chunk, wanted) = (self.view.stored_chunk(input), self.view.hull(&input.region));
+            let chunk = self.view.stored_chunk(input);
+            let wanted = self.stored_elements(input, wanted.unwrap_or(&Wanted::ALL));
             let fetched = fetched.get(at..=at).unwrap_or_default();
             let bytes = match fetched {
                 [] => &mut [][..],
@@ -161,8 +177,8 @@ impl Source for ViewSource {
         Some((1, self.view.stored_chunk(input).region.elements() * self.width as u64))
     }
 
-    fn pieces(&self, input: &Input, _: &Region) -> Option<Pieces> {
-        self.stored.pieces(&self.view.stored_chunk(input), &self.view.hull(&input.region))
+    fn pieces(&self, input: &Input, wanted: &Wanted) -> Option<Pieces> {
+        self.stored.pieces(&self.view.stored_chunk(input), &self.stored_elements(input, wanted))
     }
 
     async fn versions(&self, inputs: &[Input]) -> Result<Vec<Version>> {

@@ -95,6 +95,10 @@ impl References for ZipReferences {
         Ok(Some(Reference::Member(Arc::clone(&self.target), bytes, self.members[number].checksum)))
     }
 
+    fn has_checksums(&self) -> bool {
+        true
+    }
+
     async fn find_shard(&self, shard: ChunkName<'_>) -> Result<Option<Reference>> {
         let Some(number) = self.number_of(shard) else { return Ok(None) };
         let bytes = with_retries(|| self.members[number].checked_bytes(&self.file)).await?;

@@ -10,7 +10,7 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
-use gridshift_formats::Source;
+use gridshift_formats::{Source, Wanted};
 use gridshift_plan::{Stage, SubShuffle};
 use gridshift_reduce::{
     BlockInputs, BlockSender, BlockSet, Blocks, Chunk, Exchange, Received, TileCounts,
@@ -131,7 +131,8 @@ impl<'a> Running<'a> {
     ) -> Result<(), Declined> {
         let Self { context, task, source, batching, .. } = &**self;
         let (sub_shuffle, stride) = (&task.sub_shuffle, stride_bytes(task) as usize);
-        let (wanted, element_bytes) = (sub_shuffle.region(), task.pipeline.element_bytes());
+        let (wanted, element_bytes) =
+            (Wanted::from(&sub_shuffle.region()), task.pipeline.element_bytes());
         let mut elements =
             context.buffers.take(u64::from(batching.round_inputs) * stride as u64)?;
         let mut work = context.spare_work.lock().pop().unwrap_or_default();

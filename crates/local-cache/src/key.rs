@@ -7,7 +7,7 @@ use gridshift_storage::Sha256;
 use serde::{Deserialize, Serialize};
 
 /// Goes into every key. Change it with the layout of a record, so that old files are never asked for.
-const RECORD_FORMAT: &str = "gridshift local cache 4\n";
+const RECORD_FORMAT: &str = "gridshift local cache 5\n";
 
 /// Identifies one variable of one source, and makes the keys of its chunks.
 ///

@@ -134,7 +134,7 @@ impl View {
     }
 
     /// The ranges of stored indices that the view's `region` takes, along each stored axis.
-    pub(crate) fn ranges(&self, region: &Region) -> Vec<Vec<Range<u64>>> {
+    pub fn ranges(&self, region: &Region) -> Vec<Vec<Range<u64>>> {
         let along = |stored: &ViewedAxis| {
             let wanted = region.0[stored.along].clone();
             let Some(indices) = &stored.indices else { return vec![wanted] };

@@ -67,6 +67,7 @@ pub use read::{
     download::requests_for,
     list::EntryKind,
     permissions::AccessCheck,
+    ranges::OpenObject,
     recent::RecentSince,
     stamp_tick::{is_any_on_file_server, time_to_next_stamp},
     start::read_start,

@@ -21,7 +21,7 @@ use std::{
 };
 
 use gridshift_failure::{Failure, FailureKind};
-use gridshift_formats::{ChildError, Error, FetchedChunk, InputRead, ReadBuffers, Source};
+use gridshift_formats::{ChildError, Error, FetchedChunk, InputRead, ReadBuffers, Source, Wanted};
 use gridshift_grid::{Input, Region};
 use gridshift_runtime::subprocess;
 use gridshift_shuffle::Task;
@@ -46,7 +46,7 @@ const SILENCE_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Serialize, Deserialize)]
 struct Request {
     input: Input,
-    wanted: Option<Region>,
+    wanted: Option<Wanted>,
     counted: Option<Region>,
     fetched: Option<FetchedChunk>,
     /// The lengths of the buffers for the elements, the stored bytes and scratch.

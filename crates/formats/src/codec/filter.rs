@@ -8,12 +8,12 @@ use std::io;
 use gridshift_grid::Dtype;
 use serde_json::Value;
 
-use super::{BytesDecoder, DecodeContext, too_long};
+use super::{BytesDecoder, DecodeContext, PartCodec, too_long};
 use crate::cf::scalar::StoredNumber;
 
 /// `delta`, `fixedscaleoffset`, `astype`, or a `quantize` that narrows.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct ElementFilter {
+pub(crate) struct ElementFilter {
     rule: FilterRule,
     stored: ElementType,
     decoded: ElementType,
@@ -65,7 +65,24 @@ impl BytesDecoder for ElementFilter {
         Some((stored.len() / self.stored.dtype.bytes() * self.decoded.dtype.bytes()) as u64)
     }
 
+    /// A delta depends on all elements before it.
+    fn part_codec(&self) -> Option<PartCodec> {
+        (!matches!(self.rule, FilterRule::Delta)).then_some(PartCodec::Filter(*self))
+    }
+
     fn decode(&self, bytes: &[u8], into: &mut [u8], _: DecodeContext) -> io::Result<usize> {
+        self.undo(bytes, into)
+    }
+}
+
+impl ElementFilter {
+    /// The size of an element before the filter, and after it.
+    pub fn widths(&self) -> (usize, usize) {
+        (self.decoded.dtype.bytes(), self.stored.dtype.bytes())
+    }
+
+    /// Decodes `bytes` into the start of `into`, and returns the length of the output.
+    pub fn undo(&self, bytes: &[u8], into: &mut [u8]) -> io::Result<usize> {
         let Self { rule, stored, decoded } = *self;
         let numbers = bytes.chunks_exact(stored.dtype.bytes()).map(|element| stored.read(element));
         let into = into.get_mut(..numbers.len() * decoded.dtype.bytes()).ok_or_else(too_long)?;

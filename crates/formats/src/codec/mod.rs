@@ -6,6 +6,7 @@
 //! chunk, because fresh memory costs more than decompressing into it (journal 052).
 
 pub(crate) mod blosc;
+mod blosc_blocks;
 mod blosc_stream;
 mod checksum;
 pub(crate) mod compress;
@@ -14,6 +15,7 @@ mod deflate;
 mod filter;
 mod grib;
 pub(crate) mod in_place;
+mod parts;
 mod pcodec;
 mod pipeline;
 mod progress;
@@ -31,6 +33,7 @@ use self::{
     decompress::{Bzip2, Deflate, Lz4, Lzma, Zstd},
     filter::ElementFilter,
     grib::Grib,
+    parts::PartCodec,
     pcodec::Pcodec,
     shuffle::ByteShuffle,
     text_and_bits::{Base64, PackBits},
@@ -39,6 +42,7 @@ pub(crate) use self::{
     checksum::crc32c,
     decompress::Decompressors,
     grib::{Octets, edition_1_bytes, have_same_values, max_field_bytes},
+    parts::{Head, PartCodecs, PartError, PartReader, PartTable, max_parts},
     pipeline::{CodecPipeline, StoredChunk},
 };
 
@@ -150,6 +154,11 @@ pub(crate) trait BytesDecoder: Debug + Send + Sync {
     /// Whether the encoded bytes say where they end, so that any others may follow them.
     fn ignores_trailing_bytes(&self) -> bool {
         false
+    }
+
+    /// What the codec is to a reader of parts. `None` if it can only be undone for a whole chunk.
+    fn part_codec(&self) -> Option<PartCodec> {
+        None
     }
 
     /// The length that `stored` claims to decode to, if it says. This is used only for coordinates,

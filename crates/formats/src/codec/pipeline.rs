@@ -7,7 +7,9 @@ use std::ops::Range;
 
 use ndarray::{ArrayViewD, ArrayViewMutD};
 
-use super::{BytesDecoder, CodecStep, DecodeContext, Decompressors, checksum::verify_trailing};
+use super::{
+    BytesDecoder, CodecStep, DecodeContext, Decompressors, PartCodecs, checksum::verify_trailing,
+};
 
 /// Each compressor may expand its input, so the size bound of a longer chain could overflow.
 const MAX_STEPS: usize = 32;
@@ -20,6 +22,8 @@ pub(crate) struct CodecPipeline {
     stored_axes: Option<Vec<usize>>,
     is_byte_swapped: bool,
     element_bytes: usize,
+    parts: Option<PartCodecs>,
+    is_in_place: bool,
 }
 
 /// One chunk as it is stored, at the start of a buffer that decoding may overwrite.
@@ -45,7 +49,28 @@ impl CodecPipeline {
             return Err(format!("it has more than {MAX_STEPS} compressors and filters"));
         }
         let stored_axes = (!stored_axes.is_sorted()).then_some(stored_axes);
-        Ok(Self { steps, stored_axes, is_byte_swapped, element_bytes })
+        let parts = PartCodecs::of(&steps, element_bytes);
+        let is_in_place = steps.is_empty() && stored_axes.is_none();
+        Ok(Self { steps, stored_axes, is_byte_swapped, element_bytes, parts, is_in_place })
+    }
+
+    /// The same codecs, for a caller that has a buffer for the stored bytes even if they are plain.
+    pub(crate) fn buffered(self) -> Self {
+        Self { is_in_place: false, ..self }
+    }
+
+    /// How a part of a chunk is decoded, if that can be done.
+    pub(crate) fn parts(&self) -> Option<&PartCodecs> {
+        self.parts.as_ref()
+    }
+
+    /// The axis of the chunk that each stored axis is, unless they are in C order.
+    pub(crate) fn stored_axes(&self) -> Option<&[usize]> {
+        self.stored_axes.as_deref()
+    }
+
+    pub(crate) fn is_byte_swapped(&self) -> bool {
+        self.is_byte_swapped
     }
 
     fn decoders(&self) -> impl Iterator<Item = &dyn BytesDecoder> {
@@ -66,7 +91,7 @@ impl CodecPipeline {
 
     /// Whether stored bytes can be read straight into the buffer for the elements.
     pub(crate) fn is_in_place(&self) -> bool {
-        self.steps.is_empty() && self.stored_axes.is_none()
+        self.is_in_place
     }
 
     /// Whether a chunk's stored bytes may be followed by any others.

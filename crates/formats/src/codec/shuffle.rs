@@ -63,45 +63,52 @@ fn extract<const N: usize>(elements: &[u8], plane: &mut [u8], byte_of: impl Fn([
 
 /// Fills `into`, which is as long as `shuffled`, with the bytes in their order before the shuffle.
 pub(crate) fn unshuffle(element_bytes: usize, shuffled: &[u8], into: &mut [u8]) {
-    let count = shuffled.len() / element_bytes;
-    let (planes, rest) = shuffled.split_at(count * element_bytes);
-    let (elements, after) = into.split_at_mut(planes.len());
-    after.copy_from_slice(rest);
-    match element_bytes {
-        2 => interleave::<2>(planes, elements),
-        4 => interleave_wide::<4>(planes, elements),
-        8 => interleave_wide::<8>(planes, elements),
-        _ => {
-            for (at, element) in elements.chunks_exact_mut(element_bytes).enumerate() {
-                let bytes = planes[at..].iter().step_by(count);
-                element.iter_mut().zip(bytes).for_each(|(to, from)| *to = *from);
-            }
-        }
+    unshuffle_from(element_bytes, shuffled, 0, into);
+}
+
+/// Fills `into` with the bytes that lay from `offset` on before the shuffle.
+pub(super) fn unshuffle_from(width: usize, shuffled: &[u8], offset: usize, into: &mut [u8]) {
+    if width == 1 {
+        return into.copy_from_slice(&shuffled[offset..][..into.len()]);
+    }
+    let count = shuffled.len() / width;
+    // Whole elements of the usual widths are interleaved, and all other bytes are copied singly.
+    let is_usual = offset.is_multiple_of(width) && matches!(width, 2 | 4 | 8);
+    let (elements, rest) = into.split_at_mut(if is_usual { into.len() / width * width } else { 0 });
+    let planes = &shuffled[offset / width..];
+    match width {
+        _ if elements.is_empty() => {}
+        2 => interleave::<2>(planes, count, elements),
+        4 => interleave_wide::<4>(planes, count, elements),
+        _ => interleave_wide::<8>(planes, count, elements),
+    }
+    for (at, byte) in (offset + elements.len()..).zip(rest) {
+        *byte = shuffled[if at < count * width { at % width * count + at / width } else { at }];
     }
 }
 
 /// [`interleave`] with AVX2 if the processor has it, which is twice as fast for these sizes.
-fn interleave_wide<const N: usize>(planes: &[u8], into: &mut [u8]) {
+fn interleave_wide<const N: usize>(planes: &[u8], plane_bytes: usize, into: &mut [u8]) {
     #[cfg(target_arch = "x86_64")]
     if is_x86_feature_detected!("avx2") {
         #[target_feature(enable = "avx2")]
-        fn avx2<const N: usize>(planes: &[u8], into: &mut [u8]) {
-            interleave::<N>(planes, into);
+        fn avx2<const N: usize>(planes: &[u8], plane_bytes: usize, into: &mut [u8]) {
+            interleave::<N>(planes, plane_bytes, into);
         }
         #[allow(unsafe_code)]
         // SAFETY: the feature was just detected.
-        return unsafe { avx2::<N>(planes, into) };
+        return unsafe { avx2::<N>(planes, plane_bytes, into) };
     }
-    interleave::<N>(planes, into);
+    interleave::<N>(planes, plane_bytes, into);
 }
 
 /// [`unshuffle`] for elements of `N` bytes, written so that the compiler vectorises it.
 #[expect(clippy::inline_always, reason = "it is compiled for its caller's instruction set")]
 #[inline(always)]
-fn interleave<const N: usize>(planes: &[u8], into: &mut [u8]) {
+fn interleave<const N: usize>(planes: &[u8], plane_bytes: usize, into: &mut [u8]) {
     let elements = into.as_chunks_mut::<N>().0;
     let count = elements.len();
-    let planes: [&[u8]; N] = std::array::from_fn(|byte| &planes[byte * count..][..count]);
+    let planes: [&[u8]; N] = std::array::from_fn(|byte| &planes[byte * plane_bytes..][..count]);
     for (at, element) in elements.iter_mut().enumerate() {
         *element = std::array::from_fn(|byte| planes[byte][at]);
     }
@@ -121,7 +128,10 @@ mod tests {
             let shuffled: Vec<u8> = planes.chain(rest).copied().collect();
             let mut into = vec![0; bytes.len()];
             unshuffle(width, &shuffled, &mut into);
-            prop_assert_eq!(into, bytes);
+            prop_assert_eq!(&into, &bytes);
+            let part = bytes.len() / 3..bytes.len() / 2;
+            unshuffle_from(width, &shuffled, part.start, &mut into[..part.len()]);
+            prop_assert_eq!(&into[..part.len()], &bytes[part]);
         }
     }
 }

@@ -14,7 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use super::codec::{INFLATER_BYTES, unpack};
 use crate::{
-    ArrayDescriptor, FetchedChunk, Result, Source, SourceError,
+    ArrayDescriptor, FetchedChunk, Result, Source, SourceError, Wanted,
+    chunk_parts::Decoded,
     codec::Decompressors,
     source::{ChunkReader, ChunkSource, DecodeMemory, FetchedBytes},
 };
@@ -126,6 +127,7 @@ impl ChunkReader for AttachedArray {
         &self,
         objects: &ObjectReader,
         input: &Input,
+        _: &Wanted,
         into: Option<&mut [u8]>,
     ) -> Result<FetchedChunk> {
         let (key, version) = (self.name(input), self.version_of(input));
@@ -151,9 +153,10 @@ impl ChunkReader for AttachedArray {
         into: &mut [u8],
         scratch: &mut [u8],
         _: &mut Decompressors,
-    ) -> Result<(), String> {
+    ) -> Result<Decoded, String> {
         let plane = &mut scratch[..input.region.elements() as usize];
         unpack(&chunk.buffer[..chunk.len], self.width, into, plane)
+            .map(|()| Decoded::Complete)
             .map_err(|error| error.to_string())
     }
 }

@@ -11,10 +11,10 @@ use gridshift_storage::{FetchLimits, Version};
 
 use super::{
     MappedSource,
-    operand::Operand,
+    operand::{Held, Operand},
     stored::{ABSENT, PackedChunks, StoredChunks, combined},
 };
-use crate::{FetchMemory, FetchedChunk, Result, Source, SourceError};
+use crate::{FetchMemory, FetchedChunk, Result, Source, SourceError, Wanted};
 
 impl Operand {
     /// The room in which [`fetch`](Self::fetch) works.
@@ -22,27 +22,28 @@ impl Operand {
         8 + self.max_chunks * (16 + self.fetch_memory(1).map_or(0, |(stride, _)| stride))
     }
 
-    /// Like [`fetch`](Self::fetch), into a new buffer.
+    /// [Fetches](Self::fetch) all chunks of an operand that is `held`, into a new buffer.
     pub(super) async fn fetch_owned(
         &self,
-        chunks: &[Input],
+        held: &Held,
         limits: &FetchLimits,
     ) -> Result<(Version, Vec<u8>)> {
         let mut bytes = vec![0; self.packing_bytes()];
-        let (version, _) = self.fetch(chunks, &mut bytes, limits).await?;
+        let wanted = vec![Wanted::from(&held.region); held.chunks.len()];
+        let (version, _) = self.fetch((&held.chunks, &wanted), &mut bytes, limits).await?;
         Ok((version, bytes))
     }
 
-    /// Fetches `chunks` and packs them at the start of `into`. Returns their version and length.
+    /// Fetches what is `wanted` of `chunks`, and packs it at the start of `into`. Returns their version and length.
     async fn fetch(
         &self,
-        chunks: &[Input],
+        (chunks, wanted): (&[Input], &[Wanted]),
         into: &mut [u8],
         limits: &FetchLimits,
     ) -> Result<(Version, usize)> {
         let stride = self.fetch_memory(1).map_or(0, |(stride, _)| stride);
         let (table, bytes) = into.split_at_mut(8 + 16 * chunks.len());
-        let fetched = self.source.fetch(chunks, bytes, stride, limits.clone()).await?;
+        let fetched = self.source.fetch(chunks, wanted, bytes, stride, limits.clone()).await?;
         let (mut words, mut end) = (vec![chunks.len() as u64], 0);
         for (index, &FetchedChunk { version, len, .. }) in fetched.iter().enumerate() {
             words.extend([version.0, len.map_or(ABSENT, |len| len as u64)]);
@@ -143,13 +144,14 @@ impl MappedSource {
                         Vec::new(),
                     ));
                 }
-                operand.fetch_owned(&held.chunks, limits).await
+                operand.fetch_owned(held, limits).await
             };
             return Ok((held.fetched.get_or_try_init(fetch_once).await?.0, 0));
         }
         let chunks = operand.chunks(&self.boxes, input);
         if self.fetches(operand) {
-            return operand.fetch(&chunks, into, limits).await;
+            let wanted = operand.wanted_of_chunks(&self.boxes, input);
+            return operand.fetch((&chunks, &wanted), into, limits).await;
         }
         Ok((combined(operand.source.versions(&chunks).await?), 0))
     }

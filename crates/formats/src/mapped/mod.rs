@@ -33,7 +33,9 @@ use self::{
     stored::{PackedChunks, combined},
     weighted::WeightedMap,
 };
-use crate::{FetchMemory, FetchedChunk, InputRead, ReadBuffers, ReadMemory, Result, Source};
+use crate::{
+    FetchMemory, FetchedChunk, InputRead, ReadBuffers, ReadMemory, Result, Source, Wanted,
+};
 
 /// A step is evaluated in slices of about this many elements, so that what a held operand repeats for
 /// one slice stays in the cache (journal 162).
@@ -286,9 +288,11 @@ impl Source for MappedSource {
         self.fetch_layout(inputs).map(|(memory, _)| memory)
     }
 
+    /// A box lies inside the selection, so it says by itself what is wanted of its chunks.
     async fn fetch(
         &self,
         inputs: &[Input],
+        _: &[Wanted],
         into: &mut [u8],
         stride: usize,
         limits: FetchLimits,

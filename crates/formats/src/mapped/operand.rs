@@ -10,7 +10,7 @@ use gridshift_storage::{FetchLimits, Version};
 use tokio::{runtime::Handle, sync::OnceCell};
 
 use super::stored::{StoredChunks, combined};
-use crate::{FetchMemory, ReadBuffers, ReadMemory, Result, Source, view::gather};
+use crate::{FetchMemory, ReadBuffers, ReadMemory, Result, Source, Wanted, view::gather};
 
 /// An upper bound on the coordinates, key and version of one chunk.
 const CHUNK_ENTRY_BYTES: u64 = 512;
@@ -41,7 +41,7 @@ pub(super) struct Operand {
 /// An input that is read once, by the first box that needs it. All boxes have its one version.
 pub(super) struct Held {
     /// The part of the input that the sub-shuffle uses, on the input's own axes.
-    region: Region,
+    pub region: Region,
     pub chunks: Vec<Input>,
     /// The listed version, and for an object store the stored bytes.
     pub fetched: OnceCell<(Version, Vec<u8>)>,
@@ -186,6 +186,13 @@ impl Operand {
         }
     }
 
+    /// What a box needs of each of its [chunks](Self::chunks), if the operand is not held.
+    pub fn wanted_of_chunks(&self, boxes: &Boxes, of: &Input) -> Vec<Wanted> {
+        let of_step =
+            |step| vec![Wanted::from(&self.input.region(step)); self.input.chunks(step).len()];
+        boxes.steps(of, self.number).iter().flat_map(of_step).collect()
+    }
+
     /// Whether any chunk behind a box is [partly filled](Source::is_partly_filled).
     pub fn is_partly_filled(&self, boxes: &Boxes, of: &Input) -> bool {
         let any = |chunks: &[Input]| chunks.iter().any(|chunk| self.source.is_partly_filled(chunk));
@@ -326,7 +333,7 @@ impl Operand {
         let buffers = ReadBuffers {
             stride: workspace.chunk.len(),
             into: workspace.chunk,
-            wanted: Some(wanted),
+            wanted: Some(&wanted.into()),
             fetched: fetched.as_slice(),
             stored_stride: workspace.stored.len(),
             stored: workspace.stored,
@@ -352,7 +359,7 @@ impl Operand {
         if self.is_remote() && fetched.is_none() {
             // This source has fetched no box: they came from the local cache, or from a parent process.
             let _inside = self.runtime.as_ref().map(Handle::enter);
-            fetched_now = block_on(self.fetch_owned(&held.chunks, &FetchLimits::default()))?;
+            fetched_now = block_on(self.fetch_owned(held, &FetchLimits::default()))?;
             fetched = Some(&fetched_now);
         }
         let mut stored = fetched

@@ -3,16 +3,11 @@
 //! Kerchunk and VirtualiZarr keep only a `_FillValue` that a file states. So the elements that its writer
 //! left out would read as numbers, where the file itself gives NaN or fails the job.
 
-use std::ops::Range;
-
-use gridshift_grid::{
-    Dtype, Region, Variable,
-    index::{length, product, ravel, unravel},
-};
+use gridshift_grid::{Dtype, Region, Variable};
 use serde::{Deserialize, Serialize};
 
 use super::{attributes::doubtful_element, header::default_fill};
-use crate::{Attributes, cf::scalar::StoredNumber};
+use crate::{Attributes, Wanted, cf::scalar::StoredNumber, chunk_parts::ChunkSelection};
 
 /// What to do with the elements of one array that have the default fill value.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -38,16 +33,16 @@ impl DefaultFill {
 
     /// Makes NaN of the value among floats. Fails with the value if it is among the `wanted` integers.
     /// `elements` are those of `chunk`.
-    pub fn apply(&self, chunk: &Region, wanted: &Region, elements: &mut [u8]) -> Result<(), f64> {
+    pub fn apply(&self, chunk: &Region, wanted: &Wanted, elements: &mut [u8]) -> Result<(), f64> {
         let bits = default_fill(self.dtype);
+        let span = ChunkSelection::of_all(chunk, wanted).span();
+        let floats = &mut elements[span.start * self.dtype.bytes()..span.end * self.dtype.bytes()];
         match self.dtype {
-            Dtype::F32 => replace(elements, (bits as u32).to_ne_bytes(), f32::NAN.to_ne_bytes()),
-            Dtype::F64 => replace(elements, bits.to_ne_bytes(), f64::NAN.to_ne_bytes()),
+            Dtype::F32 => replace(floats, (bits as u32).to_ne_bytes(), f32::NAN.to_ne_bytes()),
+            Dtype::F64 => replace(floats, bits.to_ne_bytes(), f64::NAN.to_ne_bytes()),
             dtype => {
-                let ends = self.shape.iter().chain([&u64::MAX]);
-                let inside =
-                    wanted.0.iter().zip(ends).map(|(own, &end)| own.start..own.end.min(end));
-                if holds_within(elements, &native_bytes(bits, dtype), chunk, inside) {
+                if holds_within(elements, &native_bytes(bits, dtype), (chunk, wanted), &self.shape)
+                {
                     return Err(StoredNumber::of(dtype, bits).float());
                 }
             }
@@ -62,33 +57,22 @@ fn replace<const N: usize>(elements: &mut [u8], old: [u8; N], new: [u8; N]) {
     }
 }
 
-/// Whether `element` is among those `elements` of `chunk` that lie in the ranges `inside`.
+/// Whether `element` is among the `wanted` ones of the `elements` of `chunk`, in an array of this `shape`.
 pub(crate) fn holds_within(
     elements: &[u8],
     element: &[u8],
-    chunk: &Region,
-    inside: impl Iterator<Item = Range<u64>>,
+    (chunk, wanted): (&Region, &Wanted),
+    shape: &[u64],
 ) -> bool {
-    let is_in = |elements: &[u8]| match element.len() {
-        2 => holds::<2>(elements, element),
-        4 => holds::<4>(elements, element),
-        _ => holds::<8>(elements, element),
-    };
-    if !is_in(elements) {
-        return false;
-    }
-    let in_chunk = |(held, own): (&Range<u64>, Range<u64>)| {
-        let [start, end] =
-            [own.start, own.end].map(|at| at.clamp(held.start, held.end) - held.start);
-        start..end.max(start)
-    };
-    let inside: Vec<_> = chunk.0.iter().zip(inside).map(in_chunk).collect();
-    let Some((row, outer)) = inside.split_last() else { return true };
-    (0..product(outer.iter().map(length))).any(|number| {
-        let index = unravel(number, outer.iter().map(length)).into_iter().chain([0]);
-        let index = index.zip(&inside).map(|(at, range)| range.start + at);
-        let start = ravel(index.zip(chunk.0.iter().map(length))) as usize;
-        is_in(&elements[start * element.len()..][..length(row) as usize * element.len()])
+    let inside = wanted.within(&Region(shape.iter().map(|&len| 0..len).collect()));
+    ChunkSelection::of_all(chunk, &inside).runs(None).any(|run| {
+        let bytes = run.bytes(element.len());
+        let elements = &elements[bytes.start as usize..bytes.end as usize];
+        match element.len() {
+            2 => holds::<2>(elements, element),
+            4 => holds::<4>(elements, element),
+            _ => holds::<8>(elements, element),
+        }
     })
 }
 

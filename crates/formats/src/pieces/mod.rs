@@ -26,7 +26,7 @@ use self::{
     block::{BLOCK_BYTES, BLOCK_OVERHEAD_BYTES, Block},
     filter::Layout,
 };
-use crate::source::wanted_bytes;
+use crate::{Wanted, chunk_parts::ChunkSelection};
 
 /// A piece of so many elements is not divided further.
 const PIECE_ELEMENTS: u64 = 3072;
@@ -54,19 +54,20 @@ impl Pieces {
         chunk: &Input,
         element_bytes: usize,
         is_plain: bool,
-        wanted: &Region,
+        wanted: &Wanted,
     ) -> Self {
         let shape = if is_plain { vec![chunk.region.elements()] } else { chunk.region.shape() };
         let axes = divide(if shape.is_empty() { &[1] } else { &shape });
         let offsets: Vec<_> = if is_plain || shape.is_empty() {
-            let elements = wanted_bytes(chunk, wanted, 1);
+            let elements = ChunkSelection::of_all(&chunk.region, wanted).span();
             std::iter::once(elements.start as u64..elements.end as u64).collect()
         } else {
-            let within = |(all, part): (&Range<u64>, &Range<u64>)| {
-                let offset = |index: u64| index.clamp(all.start, all.end) - all.start;
-                offset(part.start)..offset(part.end)
+            let hull = wanted.hull(&chunk.region);
+            let within = |(axis, all): (usize, &Range<u64>)| {
+                let part = hull.as_ref().map(|hull| &hull.0[axis]);
+                part.map_or(0..0, |part| part.start - all.start..part.end - all.start)
             };
-            chunk.region.0.iter().zip(&wanted.0).map(within).collect()
+            chunk.region.0.iter().enumerate().map(within).collect()
         };
         let numbers = offsets.iter().zip(&axes);
         let wanted = numbers.map(|(part, &(_, len))| part.start / len..part.end.div_ceil(len));
@@ -244,7 +245,7 @@ mod tests {
         };
         let elements: Vec<_> = (0..200 * 400).flat_map(|at| kelvin(at).to_ne_bytes()).collect();
         let chunk = Input { index: Vec::new(), region: Region(vec![0..1, 0..200, 0..400]) };
-        let pieces = Pieces::new(&chunk, 4, false, &chunk.region);
+        let pieces = Pieces::new(&chunk, 4, false, &Wanted::ALL);
         let mut encoded = vec![0; Pieces::max_bytes(elements.len() as u64) as usize];
         pieces.encode(&elements, &mut encoded).unwrap();
         let len = pieces.split(&encoded).unwrap().concat().len();
@@ -268,7 +269,7 @@ mod tests {
             let (chunk, part) = (Input { index: Vec::new(), region: Region(all) }, Region(part));
             let len = chunk.region.elements() as usize * width;
             let elements: Vec<_> = (0..len).map(|at| xxh3_64(&at.to_le_bytes()) as u8 & mask).collect();
-            let pieces = Pieces::new(&chunk, width, is_plain, &part);
+            let pieces = Pieces::new(&chunk, width, is_plain, &(&part).into());
 
             let mut encoded = elements.clone();
             if !is_plain {

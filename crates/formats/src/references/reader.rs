@@ -4,13 +4,13 @@
 //! followed by a trailer with its length. They are decoded from the last to the first, because
 //! decoding a chunk may overwrite what follows it.
 
+use std::sync::OnceLock;
+
 use futures::{StreamExt, TryStreamExt, stream};
 use gridshift_grid::{Dtype, Encoding, Input, Region, index::length};
 use gridshift_plan::AbsentChunks;
 use gridshift_reduce::{Stride, copy_strided, unpack};
-use gridshift_storage::{
-    AccessCheck, ByteSpan, Error as StorageError, Location, ObjectBody, ObjectReader, Version,
-};
+use gridshift_storage::{AccessCheck, Error as StorageError, Location, ObjectReader, Version};
 
 use super::{
     ChunkIndex, ReferencedArray, Segment, StoredArray,
@@ -18,16 +18,19 @@ use super::{
     stored::ChunkReference,
 };
 use crate::{
-    FetchedChunk, Result, SourceError,
+    FetchedChunk, Result, SourceError, Wanted,
     cf::scalar::StoredNumber,
-    codec::{Decompressors, StoredChunk},
+    chunk_parts::{self, ChunkFetch, ChunkSelection, Decoded, LastChunk},
+    codec::Decompressors,
     netcdf::default_fill::{holds_within, native_bytes},
     source::{ChunkReader, DecodeMemory, FetchedBytes, shared_versions},
 };
 
-/// A stored chunk's length and its skipped filters, as two little-endian `u32`. A length of 0
+/// The length of what was fetched of a stored chunk, and its skipped filters, as two little-endian `u32`. A length of 0
 /// stands for a chunk that was never written.
 const TRAILER_BYTES: usize = 8;
+/// The length of a stored chunk must fit a trailer, with what a fetch adds to it.
+const MAX_STORED_BYTES: u64 = u32::MAX as u64 - 64;
 /// An upper bound on the codec pipeline, the regions and the masks of one stored chunk.
 const CHUNK_STATE_BYTES: u64 = 32 << 10;
 /// How many chunks of a coordinate are requested at once.
@@ -42,6 +45,11 @@ pub(crate) struct ReferenceReader {
     /// Enough for an input chunk of any file.
     memory: DecodeMemory,
     max_range_bytes: u64,
+    /// The most that fetching one stored chunk allocates.
+    fetching_bytes: u64,
+    /// For each segment, the room that one stored chunk has in a buffer.
+    rooms: Vec<usize>,
+    last: LastChunk,
 }
 
 impl ReferenceReader {
@@ -53,24 +61,39 @@ impl ReferenceReader {
     ) -> Result<Self, String> {
         let mut memory =
             DecodeMemory { buffered_bytes: TRAILER_BYTES as u64, ..DecodeMemory::default() };
-        let mut max_range_bytes = 0;
+        let (mut max_range_bytes, mut fetching_bytes, mut rooms) = (0, 0, Vec::new());
         for segment in &*array.segments {
             let (codecs, chunk_bytes) = (segment.stored.codecs(0)?, segment.stored.chunk_bytes());
-            let range_bytes = codecs.max_stored_bytes(chunk_bytes);
-            let buffered =
-                array.chunks_per_input(segment).saturating_mul(range_bytes + TRAILER_BYTES as u64);
+            let own = chunk_parts::decode_memory(&codecs, chunk_bytes, chunk_bytes);
+            rooms.push(own.buffered_bytes as usize);
+            let buffered = array
+                .chunks_per_input(segment)
+                .saturating_mul(own.buffered_bytes + TRAILER_BYTES as u64);
             let unpacked = segment.packing.as_ref().map_or(0, |packing| {
                 chunk_bytes / packing.dtype.bytes() as u64 * array.dtype.bytes() as u64
             });
-            let scratch = chunk_bytes + unpacked + codecs.scratch_bytes(chunk_bytes);
-            max_range_bytes = max_range_bytes.max(range_bytes);
+            let scratch = chunk_bytes + unpacked + own.scratch_bytes;
+            max_range_bytes = max_range_bytes.max(codecs.max_stored_bytes(chunk_bytes));
+            fetching_bytes =
+                fetching_bytes.max(chunk_parts::fetch_heap_bytes(&codecs, chunk_bytes));
             memory.buffered_bytes = memory.buffered_bytes.max(buffered);
             memory.scratch_bytes = memory.scratch_bytes.max(scratch);
-            memory.heap_bytes = memory.heap_bytes.max(codecs.heap_bytes(chunk_bytes));
+            memory.heap_bytes = memory.heap_bytes.max(own.heap_bytes);
         }
         memory.heap_bytes += CHUNK_STATE_BYTES + BTreeCache::cache_bytes(array.steps.len());
         let (variable, index) = (variable.to_owned(), BTreeCache::default());
-        Ok(Self { array, variable, absent, index, memory, max_range_bytes })
+        let last = LastChunk::default();
+        Ok(Self {
+            array,
+            variable,
+            absent,
+            index,
+            memory,
+            max_range_bytes,
+            fetching_bytes,
+            rooms,
+            last,
+        })
     }
 }
 
@@ -92,7 +115,7 @@ impl ChunkReader for ReferenceReader {
     }
 
     fn fetch_heap_bytes(&self) -> u64 {
-        BTreeCache::lookup_bytes(self.array.steps.len())
+        BTreeCache::lookup_bytes(self.array.steps.len()) + self.fetching_bytes
     }
 
     fn name(&self, input: &Input) -> String {
@@ -127,34 +150,32 @@ impl ChunkReader for ReferenceReader {
         &self,
         objects: &ObjectReader,
         input: &Input,
+        wanted: &Wanted,
         mut into: Option<&mut [u8]>,
     ) -> Result<FetchedChunk> {
         let (number, region) = self.array.locate(&input.region);
         let segment = &self.array.segments[number];
         let file = IndexedFile { objects, key: &segment.key, number, stored: &segment.stored };
         let (mut listed, mut contents, mut filled) = (None, Version::ABSENT, 0);
+        let wanted = wanted.moved(&input.region, &region);
         for chunk in segment.stored.chunks_in(&region) {
-            let (version, body) = open(&self.index, file, &chunk).await?;
-            if *listed.get_or_insert(version) != version {
+            let selection = segment.stored.selection(&chunk, &wanted);
+            let rest = into.as_deref_mut().map(|into| &mut into[filled..][..self.rooms[number]]);
+            let found = fetch((&self.index, &self.last), file, &selection, rest).await?;
+            if *listed.get_or_insert(found.listed) != found.listed {
                 return Err(StorageError::Changing(objects.address(&segment.key)).into());
             }
-            let (len, skipped_filters) =
-                body.as_ref().map_or((0, 0), |(body, skipped)| (body.len as usize, *skipped));
-            let read = match (body, &mut into) {
-                (Some((body, _)), Some(into)) => body.read_into(&mut into[filled..][..len]).await?,
-                (Some((body, _)), None) => body.content_version().await?,
-                (None, Some(_)) if self.absent != AbsentChunks::Fill => {
-                    let name = objects.address(&self.name(input));
-                    return Err(SourceError::Absent(name.to_string()).into());
-                }
-                (None, _) => version,
-            };
-            contents = contents.with_content(read.0).with_content(skipped_filters.into());
-            if let Some(into) = &mut into {
-                let trailer = [len as u32, skipped_filters].map(u32::to_le_bytes);
-                into[filled + len..][..TRAILER_BYTES].copy_from_slice(trailer.as_flattened());
-                filled += len + TRAILER_BYTES;
+            let FoundChunk { chunk: FetchedChunk { version, len, .. }, skipped_filters, .. } =
+                found;
+            contents = contents.with_content(version.0).with_content(skipped_filters.into());
+            let Some(into) = &mut into else { continue };
+            if len.is_none() && self.absent != AbsentChunks::Fill {
+                return Err(SourceError::Absent(self.address(objects, input)).into());
             }
+            let len = len.unwrap_or(0);
+            let trailer = [len as u32, skipped_filters].map(u32::to_le_bytes);
+            into[filled + len..][..TRAILER_BYTES].copy_from_slice(trailer.as_flattened());
+            filled += len + TRAILER_BYTES;
         }
         let listed = listed.expect("an input chunk overlaps its file");
         let version = segment.input_version(if listed.is_recent() { contents } else { listed });
@@ -167,7 +188,8 @@ impl ChunkReader for ReferenceReader {
         let Segment { key, stored, doubtful, .. } = &self.array.segments[number];
         let file = IndexedFile { objects, key, number, stored };
         for chunk in stored.chunks_in(&region) {
-            if open(&self.index, file, &chunk).await?.1.is_none() {
+            let selection = stored.selection(&chunk, &Wanted::ALL);
+            if fetch((&self.index, &self.last), file, &selection, None).await?.chunk.len.is_none() {
                 return Ok(self.absent == AbsentChunks::Fill);
             }
         }
@@ -181,26 +203,36 @@ impl ChunkReader for ReferenceReader {
     fn decode(
         &self,
         input: &Input,
-        FetchedBytes { buffer, mut len, .. }: FetchedBytes,
+        FetchedBytes { buffer, mut len, wanted }: FetchedBytes,
         into: &mut [u8],
         scratch: &mut [u8],
         decompressors: &mut Decompressors,
-    ) -> Result<(), String> {
+    ) -> Result<Decoded, String> {
         // The bytes may come from the local cache, so the trailers are not trusted.
         const DAMAGED: &str = "its fetched copy is damaged";
         let (number, region) = self.array.locate(&input.region);
         let segment = &self.array.segments[number];
         let packing = segment.packing.as_deref().map(|packing| (packing, self.array.dtype));
         let mut decoder = ChunkDecoder { stored: &segment.stored, packing, scratch, decompressors };
+        let wanted = wanted.moved(&input.region, &region);
         for chunk in segment.stored.chunks_in(&region).rev() {
             let (before, trailer) = buffer[..len].split_last_chunk().ok_or(DAMAGED)?;
             let trailer = u64::from_le_bytes(*trailer);
             let (stored_len, skipped_filters) = (trailer as u32 as usize, (trailer >> 32) as u32);
             len = before.len().checked_sub(stored_len).ok_or(DAMAGED)?;
             let bytes = ChunkBytes { buffer: &mut buffer[len..], len: stored_len, skipped_filters };
-            decoder.decode_into(&chunk, bytes, &region, into)?;
+            let selection = segment.stored.selection(&chunk, &wanted);
+            if decoder.decode_into(&selection, bytes, &region, into)? == Decoded::LacksParts {
+                return Ok(Decoded::LacksParts);
+            }
         }
-        if len == 0 { Ok(()) } else { Err(DAMAGED.into()) }
+        if len == 0 { Ok(Decoded::Complete) } else { Err(DAMAGED.into()) }
+    }
+
+    fn part_axes(&self, rank: usize) -> Option<Vec<usize>> {
+        let has_parts =
+            |segment: &Segment| segment.stored.codecs(0).is_ok_and(|own| own.parts().is_some());
+        self.array.segments.first().is_some_and(has_parts).then(|| (0..rank).collect())
     }
 
     /// How a file is unpacked depends on the other files, and on whether its valid range is applied.
@@ -211,7 +243,12 @@ impl ChunkReader for ReferenceReader {
             .then(|| format!("{packing:?} {doubtful:?}").into())
     }
 
-    fn check_elements(&self, objects: &ObjectReader, input: &Input, elements: &[u8]) -> Result<()> {
+    fn check_elements(
+        &self,
+        objects: &ObjectReader,
+        (input, wanted): (&Input, &Wanted),
+        elements: &[u8],
+    ) -> Result<()> {
         let (number, region) = self.array.locate(&input.region);
         let Segment { stored, packing, doubtful, .. } = &self.array.segments[number];
         let Some(bits) = doubtful.filter(|_| self.absent != AbsentChunks::Fill) else {
@@ -223,7 +260,8 @@ impl ChunkReader for ReferenceReader {
             unpack(packing, &packed, self.array.dtype, &mut element);
         }
         // HDF5 pads a chunk at the array's edge with the fill value.
-        if holds_within(elements, &element, &region, stored.shape.iter().map(|&len| 0..len)) {
+        let wanted = wanted.moved(&input.region, &region);
+        if holds_within(elements, &element, (&region, &wanted), &stored.shape) {
             let number = StoredNumber::of(stored.dtype, bits).float();
             return Err(
                 SourceError::DefaultFill { chunk: self.address(objects, input), number }.into()
@@ -233,14 +271,23 @@ impl ChunkReader for ReferenceReader {
     }
 }
 
-/// Opens the stored bytes of `chunk`, and tells which filters were skipped for it. Returns the
-/// version of the file, and no body if the chunk was never written.
-async fn open<'a>(
-    index: &BTreeCache,
-    file: IndexedFile<'a>,
-    chunk: &Region,
-) -> Result<(Version, Option<(ObjectBody<'a>, u32)>)> {
-    let stored = file.stored;
+/// What was found of one stored chunk.
+struct FoundChunk {
+    /// The version of the file, as a listing shows it.
+    listed: Version,
+    /// It has no length if the chunk was never written.
+    chunk: FetchedChunk,
+    skipped_filters: u32,
+}
+
+/// Looks up the stored chunk of `selection`, and [fetches](ChunkFetch::run) it.
+async fn fetch(
+    (index, last): (&BTreeCache, &LastChunk),
+    file: IndexedFile<'_>,
+    selection: &ChunkSelection,
+    into: Option<&mut [u8]>,
+) -> Result<FoundChunk> {
+    let (IndexedFile { objects, key, stored, .. }, chunk) = (file, &selection.chunk);
     let (indexed, reference) = match stored.index {
         ChunkIndex::Contiguous { offset, record_bytes } => {
             (None, Some(stored.range_of(chunk, offset, record_bytes)))
@@ -262,22 +309,45 @@ async fn open<'a>(
         _ => Ok(version),
     };
     let Some(ChunkReference { bytes, skipped_filters }) = reference else {
-        return Ok((check(file.objects.version(file.key).await?)?, None));
+        let listed = check(objects.version(key).await?)?;
+        return Ok(FoundChunk {
+            listed,
+            chunk: FetchedChunk::stored(listed, None),
+            skipped_filters: 0,
+        });
     };
-    let (len, codecs) = (length(&bytes), stored.codecs(skipped_filters));
-    let fits =
-        codecs.and_then(|codecs| codecs.check_stored_len(len, stored.bytes_of(chunk.shape())));
-    if len == 0 || len > u32::MAX.into() || bytes.end > stored.file_bytes || fits.is_err() {
-        return Err(file.corrupt("gives a chunk a place, a length or filters that it cannot have"));
-    }
-    let bytes = stored.base + bytes.start..stored.base + bytes.end;
-    let body =
-        file.objects.get(file.key, ByteSpan::Range(bytes)).await?.ok_or_else(|| file.missing())?;
-    let version = check(body.version)?;
-    if body.len != len {
-        return Err(SourceError::file(file.objects.address(file.key), "it is truncated"));
-    }
-    Ok((version, Some((body, skipped_filters))))
+    let len = length(&bytes);
+    let codecs = stored.codecs(skipped_filters).ok().filter(|codecs| {
+        (1..MAX_STORED_BYTES).contains(&len)
+            && bytes.end <= stored.file_bytes
+            && codecs.check_stored_len(len, stored.bytes_of(chunk.shape())).is_ok()
+    });
+    let impossible =
+        || file.corrupt("gives a chunk a place, a length or filters that it cannot have");
+    let (place, listed) = (stored.base + bytes.start..stored.base + bytes.end, OnceLock::new());
+    let fetch = ChunkFetch {
+        objects,
+        key,
+        place: Some(&place),
+        codecs: &codecs.ok_or_else(impossible)?,
+        selection,
+        last,
+        check: &|version, object_bytes| {
+            if *listed.get_or_init(|| version) != check(version)? {
+                return Err(StorageError::Changing(objects.address(key)).into());
+            }
+            if place.end > object_bytes {
+                return Err(SourceError::file(objects.address(key), "it is truncated"));
+            }
+            Ok(())
+        },
+        corrupt: &|problem| {
+            let name = format!("{} (from byte {})", objects.address(key), place.start);
+            SourceError::corrupt(name, problem)
+        },
+    };
+    let chunk = fetch.run(into).await?;
+    Ok(FoundChunk { listed: *listed.get().expect("it was checked"), chunk, skipped_filters })
 }
 
 /// One stored chunk, at the start of a buffer that decoding may overwrite.
@@ -299,15 +369,16 @@ struct ChunkDecoder<'a> {
 }
 
 impl ChunkDecoder<'_> {
-    /// Decodes `chunk`, and puts what it has of `region` in `into`, which holds that region.
+    /// Decodes `selection`, and puts what it has of `region` in `into`, which holds that region.
     fn decode_into(
         &mut self,
-        chunk: &Region,
+        selection: &ChunkSelection,
         ChunkBytes { buffer, len, skipped_filters }: ChunkBytes,
         region: &Region,
         into: &mut [u8],
-    ) -> Result<(), String> {
-        let (stored, count) = (self.stored, chunk.elements() as usize);
+    ) -> Result<Decoded, String> {
+        let (stored, chunk, span) = (self.stored, &selection.chunk, selection.span());
+        let count = chunk.elements() as usize;
         let width = self.packing.map_or(stored.dtype, |(_, dtype)| dtype).bytes();
         let (packed, scratch) =
             self.scratch.split_at_mut(self.packing.map_or(0, |_| count * stored.dtype.bytes()));
@@ -320,17 +391,26 @@ impl ChunkDecoder<'_> {
                 .chunks_exact_mut(fill.len())
                 .for_each(|element| element.copy_from_slice(&fill));
         } else {
-            let (shape, wanted) = (&chunk.shape(), 0..elements.len());
-            let chunk = StoredChunk { buffer, len, shape, wanted };
-            stored.codecs(skipped_filters)?.decode(chunk, elements, scratch, self.decompressors)?;
+            let selected = (&stored.codecs(skipped_filters)?, selection);
+            let decoded = chunk_parts::decode(
+                selected,
+                (buffer, len),
+                elements,
+                scratch,
+                self.decompressors,
+            )?;
+            if decoded == Decoded::LacksParts {
+                return Ok(decoded);
+            }
         }
         if let Some((packing, dtype)) = self.packing {
-            unpack(packing, packed, dtype, values);
+            let bytes = |width| span.start * width..span.end * width;
+            unpack(packing, &packed[bytes(stored.dtype.bytes())], dtype, &mut values[bytes(width)]);
         }
         if chunk != region {
             copy_overlap((spare, chunk), (into, region), width);
         }
-        Ok(())
+        Ok(Decoded::Complete)
     }
 }
 
@@ -375,26 +455,28 @@ pub(crate) async fn read_region(
         |problem| SourceError::file(objects.address(key), format!("as to {name}, {problem}"));
     let (codecs, chunk_bytes) = (stored.codecs(0).map_err(corrupt)?, stored.chunk_bytes());
     let (index, file) = (&BTreeCache::default(), IndexedFile { objects, key, number: 0, stored });
+    let (memory, last) =
+        (chunk_parts::decode_memory(&codecs, chunk_bytes, chunk_bytes), &LastChunk::default());
     let fetch = |chunk| async move {
-        let fetched = match open(index, file, &chunk).await?.1 {
-            Some((body, skipped_filters)) => (body.read().await?, skipped_filters),
-            None => (Vec::new(), 0),
-        };
-        Result::<_>::Ok((chunk, fetched))
+        let selection = stored.selection(&chunk, &Wanted::ALL);
+        let mut buffer = vec![0; memory.buffered_bytes as usize];
+        let found = fetch((index, last), file, &selection, Some(&mut buffer)).await?;
+        Result::<_>::Ok((selection, found, buffer))
     };
     let chunks: Vec<_> = stored.chunks_in(region).collect();
     let mut fetched = stream::iter(chunks).map(fetch).buffered(CONCURRENT_COORDINATE_CHUNKS);
     let mut values = vec![0; stored.bytes_of(region.shape()) as usize];
-    let scratch = &mut vec![0; (chunk_bytes + codecs.scratch_bytes(chunk_bytes)) as usize];
+    let scratch = &mut vec![0; (chunk_bytes + memory.scratch_bytes) as usize];
     let mut has_absent_chunks = false;
-    while let Some((chunk, (mut buffer, skipped_filters))) = fetched.try_next().await? {
-        let len = buffer.len();
+    while let Some((selection, found, mut buffer)) = fetched.try_next().await? {
+        let (len, skipped_filters) = (found.chunk.len.unwrap_or(0), found.skipped_filters);
         has_absent_chunks |= len == 0;
-        buffer.resize(codecs.max_stored_bytes(chunk_bytes) as usize, 0);
         let decompressors = &mut Decompressors::default();
         let mut decoder = ChunkDecoder { stored, packing: None, scratch, decompressors };
         let bytes = ChunkBytes { buffer: &mut buffer, len, skipped_filters };
-        decoder.decode_into(&chunk, bytes, region, &mut values).map_err(corrupt)?;
+        let outcome =
+            decoder.decode_into(&selection, bytes, region, &mut values).map_err(corrupt)?;
+        assert_eq!(outcome, Decoded::Complete, "the whole chunk was fetched");
     }
     Ok(RegionValues { values, has_absent_chunks })
 }

@@ -9,7 +9,11 @@ use gridshift_grid::{
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use crate::codec::{self, CodecPipeline};
+use crate::{
+    Wanted,
+    chunk_parts::ChunkSelection,
+    codec::{self, CodecPipeline},
+};
 
 /// An array that is not chunked is read in ranges of at most this size.
 const MAX_RANGE_BYTES: u64 = 4 << 20;
@@ -173,6 +177,7 @@ impl StoredArray {
         let is_swapped = self.is_big_endian != cfg!(target_endian = "big");
         let steps = steps.collect::<Result<_, _>>()?;
         CodecPipeline::new(steps, Vec::new(), self.dtype.bytes(), is_swapped)
+            .map(CodecPipeline::buffered)
     }
 
     /// The elements that each chunk stores which overlaps `region`, in C order.
@@ -195,6 +200,11 @@ impl StoredArray {
                 });
             Region(ranges.collect())
         })
+    }
+
+    /// The `wanted` elements of the stored `chunk`.
+    pub(super) fn selection(&self, chunk: &Region, wanted: &Wanted) -> ChunkSelection {
+        ChunkSelection::new(chunk.clone(), chunk, wanted, &self.shape)
     }
 
     /// The reference of a `chunk` of a contiguous array.

@@ -9,11 +9,11 @@
 //! Files and synthetic data need no fetch. Uncompressed chunks are fetched straight to where their
 //! elements belong. The caller reserves and owns every buffer, and uses it again for the next read.
 
-use gridshift_grid::{Input, Region};
+use gridshift_grid::Input;
 use gridshift_storage::{FetchLimits, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::{Result, Source};
+use crate::{Result, Source, Wanted};
 
 /// The memory that reading some chunks needs, beside the buffer for their elements.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,7 +61,7 @@ pub struct InputRead {
 pub struct FetchedChunk {
     /// The version of the chunk that was fetched.
     pub version: Version,
-    /// How many bytes were fetched. `None` if the chunk is absent, and is to be filled.
+    /// How much of the buffer was filled. `None` if the chunk is absent, and is to be filled.
     pub len: Option<usize>,
     /// What the fetched bytes are.
     pub form: ChunkForm,
@@ -94,8 +94,8 @@ pub struct ReadBuffers<'a> {
     pub into: &'a mut [u8],
     /// The distance between two inputs in `into`.
     pub stride: usize,
-    /// If given, elements outside this region of the array may be left as they were.
-    pub wanted: Option<&'a Region>,
+    /// If given, all other elements may be left as they were.
+    pub wanted: Option<&'a Wanted>,
     /// What [`Source::fetch`] returned, if it was called.
     pub fetched: &'a [FetchedChunk],
     /// The buffer that the fetch filled, unless that was `into`. The read may overwrite it.
@@ -123,7 +123,7 @@ impl dyn Source + '_ {
     pub fn fetch_and_read(
         &self,
         inputs: &[Input],
-        wanted: Option<&Region>,
+        wanted: Option<&Wanted>,
         into: (&mut [u8], usize),
         work: &mut Vec<u8>,
         limits: FetchLimits,
@@ -138,7 +138,7 @@ impl dyn Source + '_ {
     pub fn fetch_for_read<'a>(
         &self,
         inputs: &[Input],
-        wanted: Option<&'a Region>,
+        wanted: Option<&'a Wanted>,
         (into, stride): (&'a mut [u8], usize),
         (work, fetched): (&'a mut Vec<u8>, &'a mut Vec<FetchedChunk>),
         limits: FetchLimits,
@@ -160,7 +160,8 @@ impl dyn Source + '_ {
             } else {
                 (&mut *stored, stored_stride)
             };
-            let fetching = self.fetch(inputs, target, stride, limits);
+            let each = vec![wanted.cloned().unwrap_or_default(); inputs.len()];
+            let fetching = self.fetch(inputs, &each, target, stride, limits);
             *fetched = futures::executor::block_on(fetching)?;
         }
         Ok(ReadBuffers { into, stride, wanted, fetched, stored, stored_stride, scratch })

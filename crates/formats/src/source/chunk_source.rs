@@ -11,17 +11,18 @@ use std::collections::BTreeMap;
 
 use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
-use gridshift_grid::{Input, Region};
+use gridshift_grid::Input;
 use gridshift_storage::{
-    AccessCheck, Backoff, FetchLimits, Location, ObjectReader, Version, panics, requests_for,
-    with_retries,
+    AccessCheck, Backoff, Error::Changing, FetchLimits, Location, ObjectReader, Version, panics,
+    requests_for, with_retries,
 };
 use gridshift_timing::{Activity, during};
 use tokio::runtime::Handle;
 
 use crate::{
     ChunkForm, FetchMemory, FetchedChunk, Pieces, ReadBuffers, ReadMemory, Result, Source,
-    SourceError, codec::Decompressors, netcdf::default_fill::DefaultFill,
+    SourceError, Wanted, chunk_parts::Decoded, codec::Decompressors,
+    netcdf::default_fill::DefaultFill,
 };
 
 /// One fetch of input chunks has as many requests in flight as fit in this much heap, and at least
@@ -81,12 +82,13 @@ pub(crate) trait ChunkReader: Send + Sync {
         check: &AccessCheck,
     ) -> impl Future<Output = Result<()>> + Send;
 
-    /// Puts the stored bytes of `input` at the start of `into`, or without that only learns their version
-    /// and their length.
+    /// Puts the stored bytes that the `wanted` elements of `input` need in `into`. Without that it only
+    /// learns their version, and whether they are there.
     fn fetch(
         &self,
         objects: &ObjectReader,
         input: &Input,
+        wanted: &Wanted,
         into: Option<&mut [u8]>,
     ) -> impl Future<Output = Result<FetchedChunk>> + Send;
 
@@ -96,7 +98,7 @@ pub(crate) trait ChunkReader: Send + Sync {
         objects: &ObjectReader,
         input: &Input,
     ) -> impl Future<Output = Result<bool>> + Send {
-        async { Ok(self.fetch(objects, input, None).await?.len.is_some()) }
+        async { Ok(self.fetch(objects, input, &Wanted::ALL, None).await?.len.is_some()) }
     }
 
     /// Decodes `chunk` into `into`. The error says what is wrong with the stored bytes.
@@ -107,10 +109,15 @@ pub(crate) trait ChunkReader: Send + Sync {
         into: &mut [u8],
         scratch: &mut [u8],
         decompressors: &mut Decompressors,
-    ) -> Result<(), String>;
+    ) -> Result<Decoded, String>;
 
-    /// Fails if the decoded `elements` of `input` are sound, but cannot be taken for data.
-    fn check_elements(&self, _: &ObjectReader, _input: &Input, _elements: &[u8]) -> Result<()> {
+    /// Fails if the wanted `elements` of `input` are sound, but cannot be taken for data.
+    fn check_elements(
+        &self,
+        _: &ObjectReader,
+        _: (&Input, &Wanted),
+        _elements: &[u8],
+    ) -> Result<()> {
         Ok(())
     }
 
@@ -120,8 +127,10 @@ pub(crate) trait ChunkReader: Send + Sync {
         None
     }
 
-    /// Shrinks `chunk` towards `wanted`, as far as it can still be fetched by itself.
-    fn narrow_chunk(&self, _chunk: &mut Region, _wanted: &Region) {}
+    /// If parts of chunks can be read, the order in which a chunk stores `rank` axes.
+    fn part_axes(&self, _rank: usize) -> Option<Vec<usize>> {
+        None
+    }
 }
 
 /// The version of the object of each of `keys`, of which many may be equal.
@@ -152,8 +161,8 @@ pub(crate) struct FetchedBytes<'a> {
     /// Starts with the `len` fetched bytes, unless those are in place. Decoding may overwrite it.
     pub buffer: &'a mut [u8],
     pub len: usize,
-    /// If given, elements outside this region of the array may be left as they were.
-    pub wanted: Option<&'a Region>,
+    /// All other elements may be left as they were.
+    pub wanted: &'a Wanted,
 }
 
 /// A [`Source`] that reads the chunks which `R` finds.
@@ -207,13 +216,13 @@ impl<R: ChunkReader> ChunkSource<R> {
     async fn fetch_chunk(
         &self,
         objects: &ObjectReader,
-        input: &Input,
+        (input, wanted): (&Input, &Wanted),
         into: &mut [u8],
     ) -> Result<FetchedChunk> {
         let fetching = async {
             let mut backoff = Backoff::for_transfers();
             loop {
-                match self.resolver.fetch(objects, input, Some(into)).await {
+                match self.resolver.fetch(objects, input, wanted, Some(into)).await {
                     Ok(FetchedChunk { len: None, .. }) if self.fill.is_none() => {
                         return Err(SourceError::Absent(self.address(input)).into());
                     }
@@ -233,36 +242,70 @@ impl<R: ChunkReader> ChunkSource<R> {
         into: &mut [u8],
         scratch: &mut [u8],
         decompressors: &mut Decompressors,
-    ) -> Result<()> {
+    ) -> Result<Decoded> {
         let outcome = panics::catch(|| {
             if let Some(chunk) = chunk {
                 return self.resolver.decode(input, chunk, into, scratch, decompressors);
             }
             let fill = self.fill.as_ref().expect("the fetch would have failed");
             into.chunks_exact_mut(fill.len()).for_each(|element| element.copy_from_slice(fill));
-            Ok(())
+            Ok(Decoded::Complete)
         });
         let outcome = outcome.map_err(|panic| panic.into_error(self.activity(input)))?;
-        outcome.map_err(|problem| SourceError::corrupt(self.address(input), problem))?;
-        self.resolver.check_elements(&self.objects, input, into)
+        outcome.map_err(|problem| SourceError::corrupt(self.address(input), problem))
+    }
+
+    /// Like [`fetch_chunk`](Self::fetch_chunk), on a thread that may block.
+    fn fetch_now(
+        &self,
+        selected: (&Input, &Wanted),
+        into: &mut [u8],
+        buffer: &mut [u8],
+    ) -> Result<FetchedChunk> {
+        let target = if self.resolver.is_in_place() { into } else { buffer };
+        let reading = self.fetch_chunk(&self.objects, selected, target);
+        during(Activity::Store, || futures::executor::block_on(reading))
+    }
+
+    /// Fetches and decodes the `wanted` elements of `input` in halves, quarters and so on, because their
+    /// stored bytes do not fit `buffer` at once. All must have this `version`.
+    fn read_in_steps(
+        &self,
+        (input, wanted): (&Input, &Wanted),
+        version: Version,
+        into: &mut [u8],
+        (buffer, scratch): (&mut [u8], &mut [u8]),
+        decompressors: &mut Decompressors,
+    ) -> Result<()> {
+        let (wanted, axes) =
+            (wanted.within(&input.region), self.resolver.part_axes(input.region.0.len()));
+        let halves = |wanted: &Wanted| wanted.halves(axes.iter().flatten().copied());
+        let mut steps = halves(&wanted).map_or_else(|| vec![wanted], Vec::from);
+        while let Some(wanted) = &steps.pop() {
+            let chunk = self.fetch_now((input, wanted), into, buffer)?;
+            if chunk.version != version {
+                return Err(Changing(self.objects.address(&self.name(input))).into());
+            }
+            let stored = chunk.len.map(|len| FetchedBytes { buffer, len, wanted });
+            if self.decode(input, stored, into, scratch, decompressors)? == Decoded::LacksParts {
+                let too_large =
+                    || SourceError::corrupt(self.address(input), "its parts are too large");
+                steps.extend(halves(wanted).ok_or_else(too_large)?);
+            }
+        }
+        Ok(())
     }
 
     /// The local cache keeps stored elements, so this follows every way of getting those.
-    fn apply_default_fill(
-        &self,
-        input: &Input,
-        wanted: Option<&Region>,
-        into: &mut [u8],
-    ) -> Result<()> {
+    fn apply_default_fill(&self, input: &Input, wanted: &Wanted, into: &mut [u8]) -> Result<()> {
         let Some(default_fill) = &self.default_fill else { return Ok(()) };
-        let applied = default_fill.apply(&input.region, wanted.unwrap_or(&input.region), into);
+        let applied = default_fill.apply(&input.region, wanted, into);
         applied.map_err(|number| {
             SourceError::DefaultFill { chunk: self.address(input), number }.into()
         })
     }
 
-    fn pieces_of(&self, input: &Input, wanted: Option<&Region>) -> Pieces {
-        let wanted = wanted.unwrap_or(&input.region);
+    fn pieces_of(&self, input: &Input, wanted: &Wanted) -> Pieces {
         Pieces::new(input, self.resolver.element_bytes(), self.resolver.is_in_place(), wanted)
     }
 }
@@ -302,6 +345,7 @@ impl<R: ChunkReader> Source for ChunkSource<R> {
     async fn fetch(
         &self,
         inputs: &[Input],
+        wanted: &[Wanted],
         into: &mut [u8],
         stride: usize,
         limits: FetchLimits,
@@ -309,12 +353,13 @@ impl<R: ChunkReader> Source for ChunkSource<R> {
         let (chunks, ranges, _) = self.fetch_concurrency(inputs.len());
         let objects = &self.objects.limited(limits, ranges as usize);
         let mut fetched = vec![FetchedChunk::stored(Version::ABSENT, None); inputs.len()];
+        assert_eq!(inputs.len(), wanted.len());
         assert!(inputs.len() <= into.len().div_ceil(stride), "there is room for every input");
-        let places = inputs.iter().zip(into.chunks_mut(stride)).zip(&mut fetched);
+        let places = inputs.iter().zip(wanted).zip(into.chunks_mut(stride)).zip(&mut fetched);
         let fetching = stream::iter(places).map(Ok).try_for_each_concurrent(
             chunks as usize,
-            |((input, into), fetched)| async move {
-                self.fetch_chunk(objects, input, into).await.map(|chunk| *fetched = chunk)
+            |((selected, into), fetched)| async move {
+                self.fetch_chunk(objects, selected, into).await.map(|chunk| *fetched = chunk)
             },
         );
         fetching.await?;
@@ -327,7 +372,8 @@ impl<R: ChunkReader> Source for ChunkSource<R> {
 
     fn read(&self, inputs: &[Input], buffers: ReadBuffers) -> Result<Vec<Version>> {
         let ReadBuffers { into, stride, wanted, fetched, stored, stored_stride, scratch } = buffers;
-        let mut decompressors = Decompressors::default();
+        let (all, decompressors) = (Wanted::ALL, &mut Decompressors::default());
+        let wanted = wanted.unwrap_or(&all);
         let _inside = self.runtime.as_ref().map(Handle::enter);
         let is_fetched = self.objects.are_remote() || !fetched.is_empty();
         let mut versions = Vec::with_capacity(inputs.len());
@@ -339,9 +385,7 @@ impl<R: ChunkReader> Source for ChunkSource<R> {
                 // A file is read just before it is decoded, so its bytes are in the CPU's cache.
                 let buffered_bytes = self.resolver.decode_memory(into.len() as u64).buffered_bytes;
                 let (buffer, scratch) = scratch.split_at_mut(buffered_bytes as usize);
-                let target = if self.resolver.is_in_place() { &mut *into } else { &mut *buffer };
-                let reading = self.fetch_chunk(&self.objects, input, target);
-                (during(Activity::Store, || futures::executor::block_on(reading))?, buffer, scratch)
+                (self.fetch_now((input, wanted), into, buffer)?, buffer, scratch)
             };
             versions.push(chunk.version);
             if let (ChunkForm::Pieces { first }, Some(len)) = (chunk.form, chunk.len) {
@@ -357,12 +401,16 @@ impl<R: ChunkReader> Source for ChunkSource<R> {
                 continue;
             }
             let divides = chunk.form == ChunkForm::StoredToDivide;
-            let decoded = wanted.filter(|_| !divides);
+            let decoded = if divides { &all } else { wanted };
             let stored = chunk.len.map(|len| FetchedBytes { buffer, len, wanted: decoded });
-            self.decode(input, stored, into, scratch, &mut decompressors)?;
+            if self.decode(input, stored, into, scratch, decompressors)? == Decoded::LacksParts {
+                let work = (&mut *buffer, scratch);
+                self.read_in_steps((input, decoded), chunk.version, into, work, decompressors)?;
+            }
+            self.resolver.check_elements(&self.objects, (input, decoded), into)?;
             if divides
                 && !self.resolver.is_in_place()
-                && self.pieces_of(input, None).encode(into, buffer).is_none()
+                && self.pieces_of(input, &all).encode(into, buffer).is_none()
             {
                 // Zeros hold no piece, so the chunk is not cached.
                 buffer.fill(0);
@@ -372,15 +420,14 @@ impl<R: ChunkReader> Source for ChunkSource<R> {
         Ok(versions)
     }
 
-    fn pieces(&self, input: &Input, wanted: &Region) -> Option<Pieces> {
-        let mut pieces = self.pieces_of(input, Some(wanted));
+    fn pieces(&self, input: &Input, wanted: &Wanted) -> Option<Pieces> {
+        let mut pieces = self.pieces_of(input, wanted);
         pieces.decoding = self.resolver.decoding_identity(input);
         Some(pieces)
     }
 
-    fn narrow(&self, mut input: Input, wanted: &Region) -> Input {
-        self.resolver.narrow_chunk(&mut input.region, wanted);
-        input
+    fn reads_parts(&self) -> bool {
+        self.resolver.part_axes(0).is_some()
     }
 
     async fn versions(&self, inputs: &[Input]) -> Result<Vec<Version>> {
@@ -389,7 +436,8 @@ impl<R: ChunkReader> Source for ChunkSource<R> {
 
     fn content_version(&self, input: &Input) -> Result<Version> {
         let _inside = self.runtime.as_ref().map(Handle::enter);
-        let hashing = with_retries(|| self.resolver.fetch(&self.objects, input, None));
+        let all = &Wanted::ALL;
+        let hashing = with_retries(|| self.resolver.fetch(&self.objects, input, all, None));
         Ok(futures::executor::block_on(hashing)?.version)
     }
 

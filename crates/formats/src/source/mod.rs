@@ -8,7 +8,7 @@
 //! ```
 //!
 //! A format whose chunks are byte ranges of objects need not implement [`Source`]. It implements
-//! [`ChunkResolver`], and [`ChunkSource`] does the fetching, retrying and decoding. A set of files
+//! [`ChunkReader`], and [`ChunkSource`] does the fetching, retrying and decoding. A set of files
 //! with differing chunks and codecs is described in the terms of [`references`](crate::references).
 
 mod buffers;
@@ -19,8 +19,8 @@ mod descriptor;
 mod joined_catalog;
 mod opener;
 mod query;
-mod resolver;
 mod schema;
+mod wanted;
 
 use async_trait::async_trait;
 use gridshift_grid::{Input, Region};
@@ -36,11 +36,11 @@ pub use self::{
     opener::SourceOpener,
     query::CatalogQuery,
     schema::{Attributes, SourceSchema},
+    wanted::Wanted,
 };
 pub(crate) use self::{
     chunk_source::{ChunkReader, ChunkSource, DecodeMemory, FetchedBytes, shared_versions},
     joined_catalog::JoinedCatalog,
-    resolver::{ChunkResolver, wanted_bytes},
     schema::HOLDS_TEXT,
 };
 use crate::{Pieces, Result};
@@ -112,11 +112,13 @@ pub trait Source: Send + Sync {
         self.read_memory(inputs, chunk_bytes).fetch
     }
 
-    /// Puts the stored bytes of input `i` at `into[i * stride..]`, without decoding them. If the
-    /// source did not ask for a fetch, this may block on a file system.
+    /// Puts the stored bytes of input `i` at `into[i * stride..]`, without decoding them. It may leave out
+    /// what the elements `wanted[i]` do not need, so the read must want no others. If the source did not
+    /// ask for a fetch, this may block on a file system.
     async fn fetch(
         &self,
         _inputs: &[Input],
+        _wanted: &[Wanted],
         _into: &mut [u8],
         _stride: usize,
         _limits: FetchLimits,
@@ -152,13 +154,13 @@ pub trait Source: Send + Sync {
 
     /// How the local cache divides the one stored chunk behind `input`, and which pieces a read of
     /// `wanted` needs. `None` if the fetched bytes are cached as they are.
-    fn pieces(&self, _input: &Input, _wanted: &Region) -> Option<Pieces> {
+    fn pieces(&self, _input: &Input, _wanted: &Wanted) -> Option<Pieces> {
         None
     }
 
-    /// The smallest part of `input` that can be read by itself and covers its overlap with `wanted`.
-    fn narrow(&self, input: Input, _wanted: &Region) -> Input {
-        input
+    /// Whether a read of some rows of an input leaves out most of the others.
+    fn reads_parts(&self) -> bool {
+        false
     }
 
     /// The version that each of `inputs` has now. Reads no data.

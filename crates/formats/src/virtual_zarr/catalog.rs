@@ -63,6 +63,9 @@ impl VirtualCatalog {
         let zarr = ZarrCatalog::read(objects, query).await?;
         let mut schema = zarr.schema().clone();
         targets.store.left_out.iter().for_each(|(name, fault)| schema.add_faulty(name, fault));
+        if targets.store.references.has_checksums() {
+            schema.dataset.variables.values_mut().for_each(|variable| variable.parts = None);
+        }
         schema.note_order(&targets.store.order);
         Ok(Self { zarr, schema, copied, copied_from, location: location.clone(), targets })
     }

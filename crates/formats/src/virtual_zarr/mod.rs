@@ -60,6 +60,11 @@ pub(crate) trait References: Send + Sync {
     async fn find_shard(&self, shard: ChunkName<'_>) -> Result<Option<Reference>> {
         self.find(shard).await
     }
+
+    /// Whether chunks lie under a checksum of the format's own, and so must be read whole.
+    fn has_checksums(&self) -> bool {
+        false
+    }
 }
 
 /// One stored chunk of one array: a shard, if the array has those.

@@ -7,7 +7,7 @@ use std::{
 
 use gridshift_grid::{Input, index::length};
 use gridshift_storage::{
-    AccessCheck, ByteSpan, Location, ObjectBody, ObjectReader, StoreProvider, Version, with_retries,
+    AccessCheck, ByteSpan, Location, ObjectReader, StoreProvider, Version, with_retries,
 };
 
 use super::{
@@ -16,11 +16,12 @@ use super::{
     writer::key_under,
 };
 use crate::{
-    Error, FetchedChunk, Result, SourceError,
+    Error, FetchedChunk, Result, SourceError, Wanted,
+    chunk_parts::{ChunkFetch, Decoded},
     codec::Decompressors,
     files::zip,
     lru::SingleFlightLru,
-    source::{ChunkReader, ChunkResolver, DecodeMemory, FetchedBytes},
+    source::{ChunkReader, DecodeMemory, FetchedBytes},
     zarr::ZarrChunks,
 };
 
@@ -43,6 +44,9 @@ pub(super) struct TableReader {
     cached_pages: u64,
     pages: SingleFlightLru<usize, Vec<u8>>,
 }
+
+/// What is fetched of a chunk under a checksum.
+static ALL: Wanted = Wanted::ALL;
 
 const OWN: usize = 0;
 const TABLE: usize = 1;
@@ -174,33 +178,6 @@ impl TableReader {
             if let PageTarget::Member { checksum, .. } = target { Some(checksum) } else { None };
         Some(Some(Place { store, key, range, pinned, identity, checksum }))
     }
-
-    async fn open<'a>(
-        &self,
-        objects: &'a ObjectReader,
-        Place { key, range, pinned, .. }: &'a Place,
-        input: &Input,
-    ) -> Result<(Version, Option<ObjectBody<'a>>)> {
-        if let Some(shards) = &self.chunks.layout.shards {
-            return shards.get(objects, (key, range.as_ref()), input).await;
-        }
-        let (max_bytes, mut span) = (self.max_range_bytes(), range.clone());
-        // Kerchunk takes the length of a GRIB 1 message from where GRIB 2 has it, which gives
-        // hundreds of megabytes. The message ends by itself, and its decoder notices if it is cut.
-        let has_no_end = self.chunks.codecs().ignores_trailing_bytes()
-            && range.as_ref().is_some_and(|range| length(range) > max_bytes);
-        if let Some(span) = span.as_mut().filter(|_| has_no_end) {
-            span.end = span.start + max_bytes;
-        }
-        let span = span.map_or(ByteSpan::WholeUpTo(max_bytes), ByteSpan::Range);
-        let (body, range) = (objects.get(key, span).await?, range.as_ref().filter(|_| !has_no_end));
-        let version = body.as_ref().map_or(Version::ABSENT, |body| body.version);
-        check_version(objects, key, Some(version), *pinned)?;
-        if body.as_ref().zip(range).is_some_and(|(body, range)| range.end > body.object_bytes) {
-            return Err(SourceError::file(objects.address(key), "it is truncated"));
-        }
-        Ok((version, body))
-    }
 }
 
 fn damaged(table: &Table, page: usize) -> Error {
@@ -300,32 +277,51 @@ impl ChunkReader for TableReader {
         &self,
         limited: &ObjectReader,
         input: &Input,
-        into: Option<&mut [u8]>,
+        wanted: &Wanted,
+        mut into: Option<&mut [u8]>,
     ) -> Result<FetchedChunk> {
         let Some(place) = self.find(input).await? else {
             return Ok(FetchedChunk::stored(Version::ABSENT, None));
         };
-        let objects = &self.stores[place.store].limited_as(limited);
-        let (version, body) = self.open(objects, &place, input).await?;
-        check_version(objects, &place.key, Some(version), place.pinned)?;
-        let Some(body) = body else {
-            return Ok(FetchedChunk::stored(place.chunk_version(version), None));
-        };
-        let (len, chunk_bytes) = (body.len, input.region.elements() * self.element_bytes() as u64);
-        let corrupt = |problem| SourceError::corrupt(self.address(limited, input), problem);
-        self.chunks.codecs().check_stored_len(len, chunk_bytes).map_err(corrupt)?;
-        let version = match into {
-            Some(into) => {
-                let into = &mut into[..len as usize];
-                let version = body.read_into(into).await?;
-                if place.checksum.is_some_and(|checksum| !zip::has_checksum(into, checksum)) {
-                    return Err(corrupt("its checksum in the zip file does not match".into()));
-                }
-                version
+        let Place { store, key, range, pinned, checksum, .. } = &place;
+        let (objects, layout) = (&self.stores[*store].limited_as(limited), &self.chunks.layout);
+        // Kerchunk takes the length of a GRIB 1 message from where GRIB 2 has it, which gives
+        // hundreds of megabytes. The message ends by itself, and its decoder notices if it is cut.
+        let max_bytes = self.max_range_bytes();
+        let may_be_endless = layout.shards.is_none() && layout.codecs.ignores_trailing_bytes();
+        let endless = range.as_ref().filter(|range| may_be_endless && length(range) > max_bytes);
+        let endless = endless.map(|range| range.start..range.start + max_bytes);
+        let check = |version, object_bytes| {
+            check_version(objects, key, Some(version), *pinned)?;
+            if endless.is_none() && range.as_ref().is_some_and(|range| range.end > object_bytes) {
+                return Err(SourceError::file(objects.address(key), "it is truncated"));
             }
-            None => body.content_version().await?,
+            Ok(())
         };
-        Ok(FetchedChunk::stored(place.chunk_version(version), Some(len as usize)))
+        let fetch = ChunkFetch {
+            objects,
+            key,
+            place: endless.as_ref().or(range.as_ref()),
+            codecs: &layout.codecs,
+            selection: &layout.selection(input, if checksum.is_some() { &ALL } else { wanted }),
+            last: &layout.last,
+            check: &check,
+            corrupt: &|problem| SourceError::corrupt(self.address(limited, input), problem),
+        };
+        let chunk = match &layout.shards {
+            Some(shards) => shards.fetch(fetch, input, into.as_deref_mut()).await?,
+            None => fetch.run(into.as_deref_mut()).await?,
+        };
+        if let (Some(checksum), Some(range), Some(into)) = (checksum, fetch.place, into)
+            && !zip::has_checksum(&into[..length(range) as usize], *checksum)
+        {
+            return Err((fetch.corrupt)("its checksum in the zip file does not match".into()));
+        }
+        Ok(FetchedChunk { version: place.chunk_version(chunk.version), ..chunk })
+    }
+
+    fn part_axes(&self, rank: usize) -> Option<Vec<usize>> {
+        self.chunks.part_axes(rank)
     }
 
     fn decode(
@@ -335,7 +331,7 @@ impl ChunkReader for TableReader {
         into: &mut [u8],
         scratch: &mut [u8],
         decompressors: &mut Decompressors,
-    ) -> Result<(), String> {
+    ) -> Result<Decoded, String> {
         self.chunks.decode(input, chunk, into, scratch, decompressors)
     }
 }

@@ -25,7 +25,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::write::encoder::ZarrEncoder;
 use crate::{
     ArrayDescriptor, Error, FetchMemory, FetchedChunk, ReadBuffers, ReadMemory, Result, Source,
-    SourceError, TileEncoder,
+    SourceError, TileEncoder, Wanted,
 };
 
 /// How many files or manifests are fetched at once.
@@ -321,6 +321,7 @@ impl Source for IntermediateSource {
     async fn fetch(
         &self,
         inputs: &[Input],
+        _: &[Wanted],
         into: &mut [u8],
         stride: usize,
         limits: FetchLimits,

@@ -17,7 +17,7 @@ use std::{
 };
 
 use futures::{TryStreamExt, executor::block_on, future::join, stream};
-use gridshift_formats::{ChunkForm, FetchMemory, FetchedChunk, Pieces, Result, Source};
+use gridshift_formats::{ChunkForm, FetchMemory, FetchedChunk, Pieces, Result, Source, Wanted};
 use gridshift_grid::Input;
 use gridshift_local_cache::{CacheLookup, CachePlacement, ChunkCopy, ChunkKey, ChunkQuery};
 use gridshift_runtime::{Budgets, Buffer, Peer, Reservation, Rpc, size_class};
@@ -117,22 +117,20 @@ impl CachedFetch {
         &self,
         context: &AttemptContext,
         numbers: &[u32],
-        inputs: Vec<Input>,
+        (inputs, mut wanted): (Vec<Input>, Vec<Wanted>),
         mut buffer: Buffer,
         stride: usize,
     ) -> Result<FetchedRound> {
-        let sub_shuffle = context.sub_shuffle();
-        let wanted = sub_shuffle.region();
-        let pieces: Vec<_> =
-            inputs.iter().map(|input| self.source.pieces(input, &wanted)).collect();
-        // A repair may read a part of a chunk. Nobody would ask for that part again.
-        let query = |((&number, input), pieces): ((&u32, &Input), &Option<Pieces>)| {
-            let key = (sub_shuffle.input(number) == *input).then(|| self.array.chunk(input))?;
+        let pieces =
+            inputs.iter().zip(&wanted).map(|(input, wanted)| self.source.pieces(input, wanted));
+        let pieces: Vec<_> = pieces.collect();
+        let query = |(input, pieces): (&Input, &Option<Pieces>)| {
+            let key = self.array.chunk(input);
             let Some(pieces) = pieces else { return Some(ChunkQuery::whole(key)) };
             let key = pieces.decoding.as_ref().map_or(key, |decoding| key.decoded_as(decoding));
             Some(ChunkQuery::new(key, pieces.count(), &pieces.wanted()))
         };
-        let mut queries: Vec<_> = numbers.iter().zip(&inputs).zip(&pieces).map(query).collect();
+        let mut queries: Vec<_> = inputs.iter().zip(&pieces).map(query).collect();
         let (mut lookups, mut hits) =
             self.look_up(context, numbers, &queries, &mut buffer, stride).await;
         // A round of hits must not give the store away while another round waits for its misses.
@@ -156,9 +154,16 @@ impl CachedFetch {
                 hit.form = ChunkForm::Pieces { first: query.first_piece() };
             }
         }
+        // The cache keeps whole chunks.
+        for (wanted, lookup) in wanted.iter_mut().zip(&lookups) {
+            if matches!(lookup, CacheLookup::Wanted | CacheLookup::Damaged) {
+                *wanted = Wanted::ALL;
+            }
+        }
+        let selected = (&inputs[..], &wanted[..]);
         // Each takes a round trip through the store's queue, so they go together.
         let fetching = async {
-            let round = self.add_misses(context, &inputs, hits.clone(), buffer, stride).await;
+            let round = self.add_misses(context, selected, hits.clone(), buffer, stride).await;
             drop(reading_misses);
             round
         };
@@ -167,7 +172,7 @@ impl CachedFetch {
         if !are_allowed {
             // The reads will say what is wrong, if it lasts.
             hits.fill(None);
-            round = self.add_misses(context, &inputs, hits.clone(), round.buffer, stride).await?;
+            round = self.add_misses(context, selected, hits.clone(), round.buffer, stride).await?;
         }
         let chunks = hits.iter().flatten().count() as u64;
         let bytes = stored_bytes(hits.iter().flatten());
@@ -220,7 +225,7 @@ impl CachedFetch {
     async fn add_misses(
         &self,
         context: &AttemptContext,
-        inputs: &[Input],
+        (inputs, wanted): (&[Input], &[Wanted]),
         hits: Vec<Option<FetchedChunk>>,
         buffer: Buffer,
         stride: usize,
@@ -229,11 +234,15 @@ impl CachedFetch {
             return Ok(complete(buffer, hits));
         }
         if !self.is_blocking {
-            return fetch_misses(context, &*self.source, inputs, hits, buffer, stride).await;
+            return fetch_misses(context, &*self.source, (inputs, wanted), hits, buffer, stride)
+                .await;
         }
         context.gate.wait_for_store().await;
-        let (source, inputs) = (self.source.clone(), inputs.to_vec());
-        context.scope.blocking(move || read_misses(&*source, &inputs, hits, buffer, stride)).await
+        let (source, inputs, wanted) = (self.source.clone(), inputs.to_vec(), wanted.to_vec());
+        context
+            .scope
+            .blocking(move || read_misses(&*source, (&inputs, &wanted), hits, buffer, stride))
+            .await
     }
 
     /// Offers `copies`, whose bytes are in `buffer`, to their homes. Blocks.
@@ -341,7 +350,7 @@ fn with_fetch(mut reader: ReaderSizing, fetch: FetchMemory, inputs: u32) -> Read
 async fn fetch_misses(
     context: &AttemptContext,
     source: &dyn Source,
-    inputs: &[Input],
+    (inputs, wanted): (&[Input], &[Wanted]),
     mut hits: Vec<Option<FetchedChunk>>,
     mut buffer: Buffer,
     stride: usize,
@@ -349,7 +358,7 @@ async fn fetch_misses(
     let reader = &context.sizing().reader;
     let limits = context.fetch_limits();
     if hits.iter().all(Option::is_none) {
-        let chunks = source.fetch(inputs, &mut buffer, stride, limits).await?;
+        let chunks = source.fetch(inputs, wanted, &mut buffer, stride, limits).await?;
         return Ok(FetchedRound { buffer, chunks, copies: Vec::new() });
     }
     // As many chunks at once as one fetch of them all would take, since that is what was reserved.
@@ -358,12 +367,13 @@ async fn fetch_misses(
     let at_once =
         requests(reader.read_memory.fetch) / requests(source.fetch_memory(1, reader.stride_bytes));
     let mut misses = Vec::new();
-    for ((input, into), hit) in inputs.chunks(1).zip(buffer.chunks_mut(stride)).zip(&mut hits) {
+    let each = inputs.chunks(1).zip(wanted.chunks(1));
+    for (((input, wanted), into), hit) in each.zip(buffer.chunks_mut(stride)).zip(&mut hits) {
         if hit.is_none() {
             let limits = limits.clone();
             misses.push(Ok(async move {
                 source
-                    .fetch(input, into, stride, limits)
+                    .fetch(input, wanted, into, stride, limits)
                     .await
                     .map(|mut chunks| *hit = chunks.pop())
             }));
@@ -376,14 +386,16 @@ async fn fetch_misses(
 /// Reads from files the `inputs` that are not among the `hits`. Blocks.
 fn read_misses(
     source: &dyn Source,
-    inputs: &[Input],
+    (inputs, wanted): (&[Input], &[Wanted]),
     mut hits: Vec<Option<FetchedChunk>>,
     mut buffer: Buffer,
     stride: usize,
 ) -> Result<FetchedRound> {
-    for ((input, into), hit) in inputs.chunks(1).zip(buffer.chunks_mut(stride)).zip(&mut hits) {
+    let each = inputs.chunks(1).zip(wanted.chunks(1));
+    for (((input, wanted), into), hit) in each.zip(buffer.chunks_mut(stride)).zip(&mut hits) {
         if hit.is_none() {
-            *hit = block_on(source.fetch(input, into, stride, FetchLimits::default()))?.pop();
+            *hit =
+                block_on(source.fetch(input, wanted, into, stride, FetchLimits::default()))?.pop();
         }
     }
     Ok(complete(buffer, hits))

@@ -1,5 +1,6 @@
 //! Which input chunks a batch reads, and which tiles they go to.
 
+use gridshift_formats::Wanted;
 use gridshift_grid::{Input, Region};
 
 use super::{
@@ -17,9 +18,8 @@ pub(super) struct BatchInputs {
     /// No round is empty.
     pub rounds: Vec<Round>,
     /// No element outside this region is used.
-    pub wanted: Region,
-    /// When reading again after a loss, a source may fetch only the part of a chunk that holds what
-    /// is wanted.
+    wanted: Region,
+    /// Whether the batch is read again after a loss, for the lost tiles alone.
     is_repair: bool,
     /// Whether blocks are also made for the shards that have them, so that the log can serve a later loss.
     fills_log: bool,
@@ -101,13 +101,28 @@ impl BatchInputs {
 
     /// The inputs of the round with this `index`.
     pub fn round(&self, context: &ReaderContext, index: usize) -> Vec<Input> {
-        let may_narrow = self.is_repair && !context.attempt.task.counts_stored_values();
-        let input = |&number| {
-            let input = context.sub_shuffle().input(number);
-            let narrows = may_narrow && !context.source.is_partly_filled(&input);
-            if narrows { context.source.narrow(input, &self.wanted) } else { input }
-        };
-        self.numbers_in(index).iter().map(input).collect()
+        self.numbers_in(index).iter().map(|&number| context.sub_shuffle().input(number)).collect()
+    }
+
+    /// The elements that are fetched and decoded of a round's `inputs`.
+    pub fn wanted(&self, context: &ReaderContext, inputs: &[Input]) -> Wanted {
+        // All that is selected of an input is hashed or counted, though a repair sends less of it.
+        let needs_selected = self.is_repair
+            && (context.attempt.task.counts_stored_values()
+                || inputs.iter().any(|input| context.source.is_partly_filled(input)));
+        if needs_selected {
+            (&context.sub_shuffle().region()).into()
+        } else {
+            (&self.wanted).into()
+        }
+    }
+
+    /// How many elements of `input` count as read. Those are all, as in the plan, unless a repair has
+    /// read only a part.
+    pub fn elements_read(&self, context: &ReaderContext, input: &Input, wanted: &Wanted) -> u64 {
+        let part =
+            (self.is_repair && context.source.reads_parts()).then(|| wanted.hull(&input.region));
+        part.flatten().as_ref().unwrap_or(&input.region).elements()
     }
 
     /// The tiles that get blocks, grouped by ownership. Each batch begins with another owner, so

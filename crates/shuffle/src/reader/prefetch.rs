@@ -105,6 +105,7 @@ impl Prefetcher {
     fn start(&mut self, mut reservation: Reservation) {
         let (context, (done, round)) = (self.context.clone(), oneshot::channel());
         let inputs = self.inputs.round(&context, self.next_round);
+        let wanted = vec![self.inputs.wanted(&context, &inputs); inputs.len()];
         let numbers = self.inputs.numbers_in(self.next_round).to_vec();
         let stride =
             self.memory.stored_stride_bytes.unwrap_or(context.sizing().reader.stride_bytes);
@@ -116,12 +117,14 @@ impl Prefetcher {
             let mut buffer = budgets.buffer_pool.carve(&mut reservation, len);
             let _http_client_memory = budgets.buffer_pool.buffer(reservation, 0);
             if let Some(cached) = &context.cached_fetch {
-                let fetching = cached.fetch(&context, &numbers, inputs, buffer, stride as usize);
+                let fetching =
+                    cached.fetch(&context, &numbers, (inputs, wanted), buffer, stride as usize);
                 done.send(Box::pin(fetching).await).ok();
                 return;
             }
             let limits = context.fetch_limits();
-            let chunks = context.source.fetch(&inputs, &mut buffer, stride as usize, limits).await;
+            let chunks =
+                context.source.fetch(&inputs, &wanted, &mut buffer, stride as usize, limits).await;
             done.send(chunks.map(|chunks| FetchedRound { buffer, chunks, copies: Vec::new() }))
                 .ok();
         });

@@ -65,15 +65,13 @@ impl RoundBuffer {
         let is_partly_filled: Vec<_> =
             inputs.iter().map(|input| context.source.is_partly_filled(input)).collect();
         let task = &context.attempt.task;
-        // All that is selected of an input is hashed or counted, though a repair sends less of it.
         let counted = task.counts_stored_values().then(|| task.sub_shuffle.region());
-        let selected = (counted.is_some() || is_partly_filled.contains(&true))
-            .then(|| task.sub_shuffle.region());
+        let wanted = batch.wanted(context, &inputs);
         let mapped = counted.as_ref().map(|region| task.pipeline.mapped_region(region));
         let buffers = ReadBuffers {
             into: self.elements.as_deref_mut().unwrap_or_default(),
             stride: sizing.stride_bytes as usize,
-            wanted: Some(selected.as_ref().unwrap_or(&batch.wanted)),
+            wanted: Some(&wanted),
             fetched: fetched.as_deref().unwrap_or_default(),
             stored: stored.as_deref_mut().unwrap_or_default(),
             stored_stride: stored_stride.unwrap_or(0) as usize,
@@ -102,7 +100,7 @@ impl RoundBuffer {
             cached.put(context, divided, buffer);
         }
         let size = |input: &Input| {
-            let whole = (1, input.region.elements() * context.element_bytes);
+            let whole = (1, batch.elements_read(context, input, &wanted) * context.element_bytes);
             context.source.stored_size(input).unwrap_or(whole)
         };
         let (chunks, bytes) = inputs.iter().map(size).fold((0, 0), |a, b| (a.0 + b.0, a.1 + b.1));

@@ -5,9 +5,9 @@ use std::{cell::Cell, collections::BTreeMap, sync::Arc, time::Duration};
 use async_trait::async_trait;
 use futures::{StreamExt, stream};
 use gridshift_formats::{
-    ChildError, Error, FetchMemory, FetchedChunk, ReadBuffers, ReadMemory, Result, Source,
+    ChildError, Error, FetchMemory, FetchedChunk, ReadBuffers, ReadMemory, Result, Source, Wanted,
 };
-use gridshift_grid::{Input, Region};
+use gridshift_grid::Input;
 use gridshift_storage::{FetchLimits, Location, Version, WatchedRequest, panics};
 use parking_lot::Mutex;
 
@@ -186,11 +186,17 @@ impl SimSource {
         }
     }
 
-    fn write_values(&self, input: &Input, version: Version, into: &mut [u8]) {
-        let cells_above = input.region.0[1].start * self.data.workload.grid.1;
-        let values = self.data.hour_in(input.index[0], version).skip(cells_above as usize);
-        let values = values.take(input.region.elements() as usize);
-        values.zip(into.as_chunks_mut().0).for_each(|(value, bytes)| *bytes = value.to_ne_bytes());
+    /// Writes the `wanted` rows of `input`, and into all others a number that no answer may show.
+    fn write_values(&self, (input, wanted): (&Input, &Wanted), version: Version, into: &mut [u8]) {
+        const POISON: f32 = 1e30;
+        let (columns, rows) = (self.data.workload.grid.1, &input.region.0[1]);
+        let read = wanted.hull(&input.region).map_or(0..0, |hull| hull.0[1].clone());
+        let values =
+            self.data.hour_in(input.index[0], version).skip((rows.start * columns) as usize);
+        let cells = (rows.start * columns..rows.end * columns).zip(values);
+        for ((cell, value), bytes) in cells.zip(into.as_chunks_mut().0) {
+            *bytes = if read.contains(&(cell / columns)) { value } else { POISON }.to_ne_bytes();
+        }
     }
 }
 
@@ -199,6 +205,7 @@ impl Source for SimSource {
     async fn fetch(
         &self,
         inputs: &[Input],
+        wanted: &[Wanted],
         into: &mut [u8],
         stride: usize,
         limits: FetchLimits,
@@ -223,18 +230,18 @@ impl Source for SimSource {
         } else {
             self.count_reads(inputs);
         }
-        let fetch = |(input, into): (&Input, &mut [u8])| {
+        let fetch = |((input, wanted), into): ((&Input, &Wanted), &mut [u8])| {
             let version = data.version(input.index[0]);
             match world.scenario.input_store {
                 // A "compressed" chunk is its hour, from which its values follow.
                 InputStore::CompressedObjects => {
                     into.copy_from_slice(&input.index[0].to_ne_bytes());
                 }
-                _ => self.write_values(input, version, into),
+                _ => self.write_values((input, wanted), version, into),
             }
             FetchedChunk::stored(version, Some(into.len()))
         };
-        Ok(inputs.iter().zip(into.chunks_mut(stride)).map(fetch).collect())
+        Ok(inputs.iter().zip(wanted).zip(into.chunks_mut(stride)).map(fetch).collect())
     }
 
     fn request_window(&self) -> u32 {
@@ -247,7 +254,8 @@ impl Source for SimSource {
 
     fn read(&self, inputs: &[Input], buffers: ReadBuffers) -> Result<Vec<Version>> {
         let Self { data, world, pid, crash, .. } = self;
-        let ReadBuffers { into, stride, fetched, stored, .. } = buffers;
+        let ReadBuffers { into, stride, wanted, fetched, stored, .. } = buffers;
+        let wanted = &wanted.cloned().unwrap_or_default();
         world.triggers.fire(FaultPhase::Reading, *pid);
         if world.scenario.input_store == InputStore::Files {
             world.hang_if(Condition::SilentSource(*pid), SOURCE);
@@ -268,11 +276,11 @@ impl Source for SimSource {
             }
             let version = fetched.get(at).map_or_else(|| data.version(hour), |chunk| chunk.version);
             match world.scenario.input_store {
-                InputStore::Files => self.write_values(input, version, into),
+                InputStore::Files => self.write_values((input, wanted), version, into),
                 InputStore::UncompressedObjects | InputStore::SaturatedObjects => {}
                 InputStore::CompressedObjects => {
                     assert_eq!(stored.as_chunks().0[at], hour.to_ne_bytes(), "its own bytes");
-                    self.write_values(input, version, into);
+                    self.write_values((input, wanted), version, into);
                 }
             }
             Ok(version)
@@ -280,12 +288,8 @@ impl Source for SimSource {
         inputs.iter().zip(into.chunks_mut(stride)).enumerate().map(read).collect()
     }
 
-    /// Narrows a read to the wanted rows, as an uncompressed archive can.
-    fn narrow(&self, mut input: Input, wanted: &Region) -> Input {
-        if self.world.scenario.input_store != InputStore::CompressedObjects {
-            input.region.0[1] = wanted.0[1].clone();
-        }
-        input
+    fn reads_parts(&self) -> bool {
+        self.world.scenario.input_store != InputStore::CompressedObjects
     }
 
     fn read_memory(&self, inputs: usize, _: u64) -> ReadMemory {

@@ -8,6 +8,7 @@ pub(crate) mod download;
 pub(crate) mod list;
 pub(crate) mod lookup;
 pub(crate) mod permissions;
+pub(crate) mod ranges;
 pub(crate) mod recent;
 mod revalidate;
 pub(crate) mod server_clock;

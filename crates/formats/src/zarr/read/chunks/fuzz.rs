@@ -17,10 +17,12 @@ use zarrs::{
 use super::layout::ChunkLayout;
 use crate::{
     Attributes, Error, Source,
-    codec::{Decompressors, StoredChunk, blosc::BloscChunk},
+    codec::{
+        Decompressors, StoredChunk,
+        blosc::{BloscChunk, decompress_with_c_library},
+    },
     fuzz::{background_runtime, location, split_once},
     read_chunks,
-    source::ChunkResolver,
     zarr::{ZarrArray, read::codecs},
 };
 
@@ -253,10 +255,10 @@ fn a_codec_chain_whose_size_bound_would_overflow_is_refused() {
 /// Where both accept a Blosc chunk, our block-by-block decoder and the C library agree on it.
 fn assert_agrees_with_blosc(stored: &[u8]) {
     let Ok(chunk) = BloscChunk::parse(stored, CHUNK_BYTES) else { return };
-    let [mut ours, mut theirs, mut block] = [(); 3].map(|()| vec![0; chunk.len]);
+    let [mut ours, mut theirs, mut block] = [(); 3].map(|()| vec![0; chunk.header.len]);
     let decompressors = &mut Decompressors::default();
-    if chunk.decompress(0..chunk.len, &mut ours, &mut block, decompressors).is_ok()
-        && chunk.decompress_with_c_library(&mut theirs).is_ok()
+    if chunk.decompress(0..chunk.header.len, &mut ours, &mut block, decompressors).is_ok()
+        && decompress_with_c_library(stored, &mut theirs).is_ok()
     {
         assert_eq!(ours, theirs);
     }

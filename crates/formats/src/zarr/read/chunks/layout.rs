@@ -1,7 +1,5 @@
 //! How an array is cut into input chunks, and how each is stored.
 
-use std::ops::Range;
-
 use gridshift_grid::{AxisChunks, ChunkParts, Dtype, Input, Region};
 use zarrs::{
     array::{
@@ -14,6 +12,8 @@ use zarrs::{
 
 use super::shards::Shards;
 use crate::{
+    Wanted,
+    chunk_parts::{ChunkSelection, LastChunk},
     codec::CodecPipeline,
     zarr::read::{
         chunk_grid::{grid_cuts, regular_cuts},
@@ -37,6 +37,8 @@ pub(crate) struct ChunkLayout {
     pub(crate) shards: Option<Shards>,
     /// Whether the array has no dimensions. It is read along one axis of length 1.
     pub(crate) is_scalar: bool,
+    shape: Vec<u64>,
+    pub(crate) last: LastChunk,
 }
 
 impl ChunkLayout {
@@ -71,44 +73,26 @@ impl ChunkLayout {
             .try_fold(element_bytes as u64, u64::checked_mul)
             .filter(|&bytes| bytes <= MAX_CHUNK_BYTES)
             .ok_or("its chunks are impossibly large")?;
-        Ok(Self { chunks, max_chunk_bytes, codecs, shards, is_scalar })
+        let (shape, last) = (array.shape().to_vec(), LastChunk::default());
+        Ok(Self { chunks, max_chunk_bytes, codecs, shards, is_scalar, shape, last })
     }
 
-    /// Whether each element has a known offset in its object, so that part of a chunk can be read
-    /// alone.
-    fn is_addressable(&self) -> bool {
-        self.shards.is_none() && self.codecs.is_in_place()
+    /// The order in which a chunk stores its axes.
+    pub(crate) fn stored_axes(&self) -> Vec<usize> {
+        self.codecs.stored_axes().map_or_else(|| (0..self.chunks.len()).collect(), Vec::from)
     }
 
     /// How a chunk can be read in parts, if it can.
     pub(crate) fn parts(&self) -> Option<ChunkParts> {
-        let element_bytes = self.codecs.element_bytes() as u64;
-        self.is_addressable().then(|| ChunkParts::new(0..self.chunks.len(), element_bytes))
+        let part_bytes = self.codecs.parts()?.clipped_part_bytes(self.max_chunk_bytes)?;
+        Some(ChunkParts::new(self.stored_axes(), part_bytes))
     }
 
-    /// Narrows `chunk` towards `wanted`, as far as it stays one range of stored bytes.
-    pub(crate) fn narrow(&self, chunk: &mut Region, wanted: &Region) {
-        let Some(shared) = chunk.intersect(wanted).filter(|_| self.is_addressable()) else {
-            return;
-        };
-        for (axis, shared) in chunk.0.iter_mut().zip(shared.0) {
-            *axis = shared;
-            if axis.end - axis.start > 1 {
-                break;
-            }
-        }
-    }
-
-    /// If `input` was narrowed: its byte range in its chunk, and the size of that whole chunk.
-    pub(crate) fn narrowed_range(&self, input: &Input) -> Option<(Range<u64>, u64)> {
-        let (mut before, mut all) = (0, 1);
-        for ((chunks, &index), part) in self.chunks.iter().zip(&input.index).zip(&input.region.0) {
-            let Range { start, end } = chunks.range(index);
-            before = before * (end - start) + (part.start - start);
-            all *= end - start;
-        }
-        let (len, width) = (input.region.elements(), self.codecs.element_bytes() as u64);
-        (len < all).then_some((before * width..(before + len) * width, all * width))
+    /// The `wanted` elements of `input`, in its chunk.
+    pub(crate) fn selection(&self, input: &Input, wanted: &Wanted) -> ChunkSelection {
+        let axes = self.chunks.iter().zip(&input.index);
+        let chunk = Region(axes.map(|(chunks, &index)| chunks.range(index)).collect());
+        ChunkSelection::new(chunk, &input.region, wanted, &self.shape)
     }
 }
 

@@ -3,6 +3,8 @@
 #[cfg(test)]
 mod fuzz;
 mod layout;
+#[cfg(test)]
+mod part_tests;
 mod shards;
 #[cfg(test)]
 mod tests;
@@ -11,14 +13,19 @@ use gridshift_grid::{
     AxisChunks, Input, Region,
     index::{length, unravel},
 };
-use gridshift_storage::{ByteSpan, ObjectBody, ObjectReader, Version, key_in};
+use gridshift_storage::{AccessCheck, Location, ObjectReader, Version, key_in};
 use zarrs::array::ChunkKeyEncoding;
 
 pub(crate) use self::layout::{ChunkLayout, numeric_type};
 use self::shards::Shards;
-use crate::{Result, SourceError, codec::CodecPipeline, source::ChunkResolver};
+use crate::{
+    FetchedChunk, Result, SourceError, Wanted,
+    chunk_parts::{self, ChunkFetch, Decoded},
+    codec::Decompressors,
+    source::{ChunkReader, DecodeMemory, FetchedBytes, shared_versions},
+};
 
-/// The [`ChunkResolver`] of a Zarr array. A chunk is a whole object, or a range of a shard.
+/// The [`ChunkReader`] of a Zarr array. A chunk is a whole object, or a range of a shard.
 pub(crate) struct ZarrChunks {
     /// The array's folder in the store.
     pub folder: String,
@@ -67,65 +74,103 @@ impl ZarrChunks {
         if self.layout.is_scalar { &[] } else { index }
     }
 
-    async fn open_unsharded<'a>(
-        &self,
-        objects: &'a ObjectReader,
-        key: &'a str,
-        input: &Input,
-    ) -> Result<Option<ObjectBody<'a>>> {
-        let codecs = self.codecs();
-        let Some((range, chunk_bytes)) = self.layout.narrowed_range(input) else {
-            let decoded_bytes = input.region.elements() * codecs.element_bytes() as u64;
-            let span = ByteSpan::WholeUpTo(codecs.max_stored_bytes(decoded_bytes));
-            return Ok(objects.get(key, span).await?);
-        };
-        let Some(body) = objects.get(key, ByteSpan::Range(range)).await? else { return Ok(None) };
-        // An offset in a chunk means nothing if the chunk has the wrong size.
-        (codecs.check_stored_len(body.object_bytes, chunk_bytes))
-            .map_err(|problem| SourceError::corrupt(objects.address(key), problem))?;
-        Ok(Some(body.versioned_as_whole()))
+    /// The key of the object that holds `input`. The inner chunks of a shard share one.
+    pub fn key(&self, input: &Input) -> String {
+        self.stored_key(&self.stored_index(input))
     }
 }
 
-impl ChunkResolver for ZarrChunks {
-    fn codecs(&self) -> &CodecPipeline {
-        &self.layout.codecs
+impl ChunkReader for ZarrChunks {
+    fn element_bytes(&self) -> usize {
+        self.layout.codecs.element_bytes()
     }
 
-    fn max_chunk_bytes(&self) -> u64 {
-        self.layout.max_chunk_bytes
+    fn is_in_place(&self) -> bool {
+        self.layout.codecs.is_in_place()
     }
 
-    fn key(&self, input: &Input) -> String {
-        self.stored_key(&self.stored_index(input))
+    fn max_range_bytes(&self) -> u64 {
+        self.layout.codecs.max_stored_bytes(self.layout.max_chunk_bytes)
     }
 
-    fn shares_objects(&self) -> bool {
-        self.layout.shards.is_some()
+    fn decode_memory(&self, chunk_bytes: u64) -> DecodeMemory {
+        let ChunkLayout { codecs, max_chunk_bytes, shards, .. } = &self.layout;
+        let mut memory = chunk_parts::decode_memory(codecs, chunk_bytes, *max_chunk_bytes);
+        memory.heap_bytes += shards.as_ref().map_or(0, Shards::cache_bytes);
+        memory
     }
 
-    async fn open<'a>(
-        &self,
-        objects: &'a ObjectReader,
-        key: &'a str,
-        input: &Input,
-    ) -> Result<(Version, Option<ObjectBody<'a>>)> {
-        if let Some(shards) = &self.layout.shards {
-            return shards.get(objects, (key, None), input).await;
+    fn fetch_heap_bytes(&self) -> u64 {
+        let ChunkLayout { codecs, max_chunk_bytes, shards, .. } = &self.layout;
+        chunk_parts::fetch_heap_bytes(codecs, *max_chunk_bytes)
+            + shards.as_ref().map_or(0, Shards::loading_bytes)
+    }
+
+    async fn object_of(&self, objects: &ObjectReader, input: &Input) -> Option<Location> {
+        Some(objects.address(&self.key(input)))
+    }
+
+    async fn versions(&self, objects: &ObjectReader, inputs: &[Input]) -> Result<Vec<Version>> {
+        let keys: Vec<_> = inputs.iter().map(|input| self.key(input)).collect();
+        match self.layout.shards {
+            Some(_) => shared_versions(objects, &keys).await,
+            None => Ok(objects.versions(keys).await?),
         }
-        let body = self.open_unsharded(objects, key, input).await?;
-        Ok((body.as_ref().map_or(Version::ABSENT, |body| body.version), body))
     }
 
-    fn lookup_bytes(&self) -> u64 {
-        self.layout.shards.as_ref().map_or(0, Shards::loading_bytes)
+    async fn check_readable(
+        &self,
+        objects: &ObjectReader,
+        inputs: &[Input],
+        check: &AccessCheck,
+    ) -> Result<()> {
+        let keys = inputs.iter().map(|input| self.key(input)).collect();
+        Ok(objects.check_readable(keys, check).await?)
     }
 
-    fn cache_bytes(&self) -> u64 {
-        self.layout.shards.as_ref().map_or(0, Shards::cache_bytes)
+    fn name(&self, input: &Input) -> String {
+        match self.layout.shards {
+            Some(_) => format!("{} (inner chunk {:?})", self.key(input), input.index),
+            None => self.key(input),
+        }
     }
 
-    fn narrow(&self, chunk: &mut Region, wanted: &Region) {
-        self.layout.narrow(chunk, wanted);
+    async fn fetch(
+        &self,
+        objects: &ObjectReader,
+        input: &Input,
+        wanted: &Wanted,
+        into: Option<&mut [u8]>,
+    ) -> Result<FetchedChunk> {
+        let fetch = ChunkFetch {
+            objects,
+            key: &self.key(input),
+            place: None,
+            codecs: &self.layout.codecs,
+            selection: &self.layout.selection(input, wanted),
+            last: &self.layout.last,
+            check: &|_, _| Ok(()),
+            corrupt: &|problem| SourceError::corrupt(objects.address(&self.name(input)), problem),
+        };
+        match &self.layout.shards {
+            Some(shards) => shards.fetch(fetch, input, into).await,
+            None => fetch.run(into).await,
+        }
+    }
+
+    fn decode(
+        &self,
+        input: &Input,
+        FetchedBytes { buffer, len, wanted }: FetchedBytes,
+        into: &mut [u8],
+        scratch: &mut [u8],
+        decompressors: &mut Decompressors,
+    ) -> Result<Decoded, String> {
+        let chunk = (&self.layout.codecs, &self.layout.selection(input, wanted));
+        chunk_parts::decode(chunk, (buffer, len), into, scratch, decompressors)
+    }
+
+    fn part_axes(&self, _: usize) -> Option<Vec<usize>> {
+        self.layout.codecs.parts().map(|_| self.layout.stored_axes())
     }
 }

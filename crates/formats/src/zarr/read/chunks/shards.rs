@@ -7,10 +7,10 @@
 use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use gridshift_grid::{AxisChunks, Input, index::length};
-use gridshift_storage::{ByteSpan, ObjectBody, ObjectReader, Version};
+use gridshift_storage::{ByteSpan, ObjectReader, Version};
 use parking_lot::Mutex;
 
-use crate::{Result, SourceError, codec::CodecPipeline};
+use crate::{FetchedChunk, Result, SourceError, chunk_parts::ChunkFetch, codec::CodecPipeline};
 
 /// The memory in which a reader keeps the indexes of Zarr shards. It always keeps one.
 const SHARD_INDEX_CACHE_BYTES: u64 = 4 << 20;
@@ -108,15 +108,15 @@ impl Shards {
             .clamp(1, MAX_CACHED_INDEXES)
     }
 
-    /// The version of the shard `key`, and in it the stored bytes of `input`, if it has them. The shard
-    /// of a virtual array may be only a `range` of its object.
-    pub(crate) async fn get<'a>(
+    /// Fetches `input` from the shard that `shard` names. That of a virtual array may be only a range of
+    /// its object.
+    pub(crate) async fn fetch(
         &self,
-        objects: &'a ObjectReader,
-        (key, range): (&'a str, Option<&Range<u64>>),
+        shard: ChunkFetch<'_>,
         input: &Input,
-    ) -> Result<(Version, Option<ObjectBody<'a>>)> {
-        let place = self.locate(input);
+        mut into: Option<&mut [u8]>,
+    ) -> Result<FetchedChunk> {
+        let (ChunkFetch { objects, key, place: range, .. }, place) = (shard, self.locate(input));
         let is_wanted = |index: &&Arc<ShardIndex>| {
             index.key == key && range.is_none_or(|range| *range == index.shard)
         };
@@ -124,15 +124,16 @@ impl Shards {
         // Any failure with a cached index may mean that it is stale, so the index is then read
         // again.
         if let Some(index) = cached
-            && let Ok(body) = index.follow(objects, key, place.entry).await
+            && let Ok(chunk) = index.follow(shard, place.entry, into.as_deref_mut()).await
         {
-            return Ok((index.version, body));
+            return Ok(chunk);
         }
         let Some(index) = self.load(objects, (key, range), &place).await? else {
-            return Ok((Version::ABSENT, None));
+            (shard.check)(Version::ABSENT, 0)?;
+            return Ok(FetchedChunk::stored(Version::ABSENT, None));
         };
         self.remember(&index);
-        Ok((index.version, index.follow(objects, key, place.entry).await?))
+        index.follow(shard, place.entry, into).await
     }
 
     /// Whether the shard `key`, which was listed in this `version`, holds `input`. Reads only its index.
@@ -198,26 +199,28 @@ impl Shards {
 }
 
 impl ShardIndex {
-    /// The bytes that `entry` points to. Fails unless the shard is still of this index's version.
-    async fn follow<'a>(
+    /// Fetches what `entry` points to. Fails unless the shard is still of this index's version.
+    async fn follow(
         &self,
-        objects: &'a ObjectReader,
-        key: &'a str,
+        shard: ChunkFetch<'_>,
         entry: usize,
-    ) -> Result<Option<ObjectBody<'a>>> {
-        let [offset, len] = self.entries[entry];
-        let (version, body) = if [offset, len] == NOT_STORED {
-            (objects.version(key).await?, None)
-        } else if len > 0 && offset.checked_add(len).is_some_and(|end| end <= length(&self.shard)) {
-            let start = self.shard.start + offset;
-            let body = objects.get(key, ByteSpan::Range(start..start + len)).await?;
-            (body.as_ref().map_or(Version::ABSENT, |body| body.version), body)
-        } else {
-            return Err(SourceError::corrupt(objects.address(key), "its index points outside it"));
+        into: Option<&mut [u8]>,
+    ) -> Result<FetchedChunk> {
+        let (ChunkFetch { objects, key, .. }, [offset, len]) = (shard, self.entries[entry]);
+        let check = |version, object_bytes| {
+            if version != self.version {
+                return Err(gridshift_storage::Error::Changing(objects.address(key)).into());
+            }
+            (shard.check)(version, object_bytes)
         };
-        if version != self.version {
-            return Err(gridshift_storage::Error::Changing(objects.address(key)).into());
+        if [offset, len] == NOT_STORED {
+            check(objects.version(key).await?, u64::MAX)?;
+            return Ok(FetchedChunk::stored(self.version, None));
         }
-        Ok(body)
+        if len == 0 || offset.checked_add(len).is_none_or(|end| end > length(&self.shard)) {
+            return Err(SourceError::corrupt(objects.address(key), "its index points outside it"));
+        }
+        let start = self.shard.start + offset;
+        ChunkFetch { place: Some(&(start..start + len)), check: &check, ..shard }.run(into).await
     }
 }

@@ -4,7 +4,7 @@ use std::{cell::Cell, fs, path::PathBuf, sync::Arc};
 
 use gridshift_grid::{AxisChunks, Region};
 use gridshift_plan::AbsentChunks;
-use gridshift_storage::{FetchLimits, Location, OsStores, with_retries};
+use gridshift_storage::{ByteSpan, FetchLimits, Location, OsStores, with_retries};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::runtime::{Handle, Runtime};
@@ -20,7 +20,7 @@ use crate::{
 
 const FILL: i32 = -7;
 
-type ZarrSource = ChunkSource<ZarrChunks>;
+pub(super) type ZarrSource = ChunkSource<ZarrChunks>;
 
 impl ZarrSource {
     /// Fetches and decodes, on a thread that need not be inside the runtime.
@@ -36,14 +36,14 @@ impl ZarrSource {
 }
 
 /// An `int32` array `v`, each element of which holds a number made from its place.
-struct StoredArray {
+pub(super) struct StoredArray {
     dir: TempDir,
     runtime: Runtime,
-    array: Array<FilesystemStore>,
+    pub(super) array: Array<FilesystemStore>,
 }
 
 impl StoredArray {
-    fn v3(shape: &[u64], grid: &Value, codecs: &Value) -> Self {
+    pub(super) fn v3(shape: &[u64], grid: &Value, codecs: &Value) -> Self {
         let metadata = json!({
             "zarr_format": 3, "node_type": "array", "shape": shape, "data_type": "int32",
             "chunk_grid": grid, "chunk_key_encoding": { "name": "default" },
@@ -68,18 +68,18 @@ impl StoredArray {
         fixture
     }
 
-    fn write(&self, value: impl Fn(i32) -> i32) {
+    pub(super) fn write(&self, value: impl Fn(i32) -> i32) {
         let all = self.array.subset_all();
         let values: Vec<i32> = (0..all.num_elements() as i32).map(value).collect();
         self.array.store_array_subset(&all, values).unwrap();
     }
 
-    fn file(&self, key: &str) -> PathBuf {
+    pub(super) fn file(&self, key: &str) -> PathBuf {
         self.dir.path().join(key)
     }
 
     /// A source on each backend, and all the inputs.
-    fn open(&self, absent: AbsentChunks) -> ([ZarrSource; 2], Vec<Input>) {
+    pub(super) fn open(&self, absent: AbsentChunks) -> ([ZarrSource; 2], Vec<Input>) {
         let location: Location = self.dir.path().to_str().unwrap().parse().unwrap();
         let catalog = self
             .runtime
@@ -139,19 +139,19 @@ impl StoredArray {
     }
 }
 
-fn extension(name: &str, configuration: Value) -> Value {
+pub(super) fn extension(name: &str, configuration: Value) -> Value {
     Value::from_iter([("name", name.into()), ("configuration", configuration)])
 }
 
-fn regular(chunk: &[u64]) -> Value {
+pub(super) fn regular(chunk: &[u64]) -> Value {
     extension("regular", json!({ "chunk_shape": chunk }))
 }
 
-fn bytes(endian: &str) -> Value {
+pub(super) fn bytes(endian: &str) -> Value {
     extension("bytes", json!({ "endian": endian }))
 }
 
-fn sharded(inner: &[u64], codecs: &Value, index_location: &str) -> Value {
+pub(super) fn sharded(inner: &[u64], codecs: &Value, index_location: &str) -> Value {
     let configuration = json!({
         "chunk_shape": inner, "codecs": codecs, "index_location": index_location,
         "index_codecs": [bytes("little"), "crc32c"],
@@ -198,30 +198,10 @@ fn every_codec_chain_reads_back_sharded_or_not() {
 }
 
 #[test]
-fn a_narrowed_chunk_keeps_all_that_is_wanted_whatever_its_codecs() {
-    let wanted = [[1..2, 1..3, 2..8], [4..5, 5..6, 7..8], [1..3, 2..3, 0..9], [0..5, 0..7, 0..9]];
-    for codecs in codec_chains() {
-        for codecs in [sharded(&[2, 2, 3], &codecs, "end"), codecs] {
-            let fixture = StoredArray::small(&codecs);
-            let (sources, inputs) = fixture.open(AbsentChunks::Error);
-            for (source, wanted) in sources.iter().flat_map(|s| wanted.clone().map(|w| (s, w))) {
-                let wanted = Region(wanted.into());
-                let narrowed: Vec<_> =
-                    inputs.iter().map(|input| source.narrow(input.clone(), &wanted)).collect();
-                for (part, whole) in narrowed.iter().zip(&inputs) {
-                    assert_eq!(part.region.intersect(&wanted), whole.region.intersect(&wanted));
-                }
-                fixture.assert_reads(source, &narrowed);
-            }
-        }
-    }
-}
-
-#[test]
 fn only_the_blosc_blocks_that_hold_what_is_wanted_are_decoded() {
     let blosc = json!({ "cname": "zstd", "clevel": 5, "shuffle": "shuffle", "typesize": 4,
         "blocksize": 4096 });
-    let codecs = json!([bytes("little"), extension("blosc", blosc)]);
+    let codecs = json!([bytes("little"), extension("blosc", blosc), "crc32c"]);
     let fixture = StoredArray::v3(&[100, 256], &regular(&[100, 256]), &codecs);
     fixture.write(|place| place);
     let ([source, _], inputs) = fixture.open(AbsentChunks::Error);
@@ -229,7 +209,7 @@ fn only_the_blosc_blocks_that_hold_what_is_wanted_are_decoded() {
     let buffers = ReadBuffers {
         into: bytemuck::cast_slice_mut(&mut values),
         stride: 100 * 1024,
-        wanted: Some(&Region(vec![11..21, 255..256])),
+        wanted: Some(&Wanted::from(&Region(vec![11..21, 255..256]))),
         fetched: &[],
         stored: &mut [],
         stored_stride: 0,
@@ -252,7 +232,8 @@ fn fetched_bytes_are_decoded_without_going_back_to_the_file() {
 
     let stored_stride = source.fetch_memory(1, 384).unwrap().stored_stride_bytes.unwrap() as usize;
     let stored = &mut vec![0; stored_stride];
-    let fetching = source.fetch(inputs, stored, stored_stride, FetchLimits::default());
+    let all = [Wanted::ALL];
+    let fetching = source.fetch(inputs, &all, stored, stored_stride, FetchLimits::default());
     let fetched = &fixture.runtime.block_on(fetching).unwrap();
     fs::remove_file(fixture.file("v/c/0/0/0")).unwrap();
     let scratch = &mut vec![0; source.read_memory(1, 384).scratch_bytes as usize];
@@ -263,13 +244,12 @@ fn fetched_bytes_are_decoded_without_going_back_to_the_file() {
 }
 
 #[test]
-fn a_plain_chunk_narrows_to_rows_and_is_still_checked_for_its_size() {
+fn a_clipped_plain_chunk_is_still_checked_for_its_size() {
     let fixture = StoredArray::small(&json!([bytes("little")]));
     let (sources, inputs) = fixture.open(AbsentChunks::Error);
     fs::write(fixture.file("v/c/0/0/0"), [0; 380]).unwrap();
     for source in sources {
-        let rows = source.narrow(inputs[0].clone(), &Region(vec![1..2, 1..3, 2..4]));
-        assert_eq!(rows.region.0, [1..2, 1..3, 0..6]);
+        let rows = Input { region: Region(vec![1..2, 1..3, 0..6]), ..inputs[0].clone() };
         let error = source.read_whole(&[rows], &mut [0; 48], 48).unwrap_err().to_string();
         assert!(error.contains("380 bytes instead of 384"), "{error}");
     }

@@ -1,0 +1,171 @@
+//! Where the wanted elements of a chunk lie as it is stored, and where they go.
+
+use std::ops::Range;
+
+use gridshift_grid::{
+    Region,
+    index::{length, product},
+};
+
+use crate::Wanted;
+
+/// The wanted elements of one stored chunk.
+pub(crate) struct ChunkSelection {
+    /// The elements that the chunk stores.
+    pub chunk: Region,
+    /// The elements that the caller's buffer has room for, in C order. They lie in the chunk.
+    held: Region,
+    wanted: Wanted,
+    /// Whether the buffer holds the whole chunk, and all of that is wanted but its padding.
+    pub is_all: bool,
+}
+
+/// Elements that follow each other in a stored chunk.
+pub(crate) struct Run {
+    /// Their numbers in the chunk, in its stored order.
+    pub from: Range<u64>,
+    /// The number of the first among the held elements.
+    pub to: u64,
+}
+
+/// The runs of a selection, in ascending stored order.
+pub(crate) struct Runs {
+    /// How far the elements of one run lie apart among the held ones.
+    pub step: u64,
+    /// The stored axes, slowest first. There is at least one.
+    axes: Vec<StoredAxis>,
+    /// Where the chunk's first element would go. It wraps if that lies before the held ones.
+    origin: u64,
+    is_done: bool,
+}
+
+struct StoredAxis {
+    /// The wanted indices, counted from the chunk's first.
+    ranges: Vec<Range<u64>>,
+    len: u64,
+    to_stride: u64,
+    /// The present range, and the offset in it.
+    position: (usize, u64),
+}
+
+impl ChunkSelection {
+    /// The `wanted` ones among the elements `held` of a `chunk`, in an array of this `shape`.
+    pub fn new(chunk: Region, held: &Region, wanted: &Wanted, shape: &[u64]) -> Self {
+        let wanted = wanted.within(held);
+        let mut axes =
+            chunk.0.iter().zip(wanted.axes()).zip(shape.iter().chain(std::iter::repeat(&u64::MAX)));
+        let is_all = chunk == *held
+            && axes.all(|((all, ranges), &len)| {
+                ranges
+                    .first()
+                    .is_some_and(|own| own.start == all.start && own.end >= all.end.min(len))
+            });
+        Self { chunk, held: held.clone(), wanted, is_all }
+    }
+
+    /// The `wanted` elements of a `chunk` that is held whole.
+    pub fn of_all(chunk: &Region, wanted: &Wanted) -> Self {
+        Self::new(chunk.clone(), chunk, wanted, &[])
+    }
+
+    /// Whether the caller's buffers have room for only a part of the chunk.
+    pub fn is_clipped(&self) -> bool {
+        self.chunk != self.held
+    }
+
+    /// The selection of all held elements.
+    pub fn all_held(&self) -> Self {
+        Self::new(self.chunk.clone(), &self.held, &Wanted::ALL, &[])
+    }
+
+    /// The numbers of the held elements, from the first that is wanted to the last.
+    pub fn span(&self) -> Range<usize> {
+        if self.is_all {
+            return 0..self.held.elements() as usize;
+        }
+        let Some(hull) = self.wanted.hull(&self.held) else { return 0..0 };
+        let (mut first, mut last) = (0, 0);
+        for (held, hull) in self.held.0.iter().zip(&hull.0) {
+            first = first * length(held) + (hull.start - held.start);
+            last = last * length(held) + (hull.end - 1 - held.start);
+        }
+        first as usize..last as usize + 1
+    }
+
+    /// The runs, if the chunk stores its axes in the order `stored_axes`, or else in C order.
+    pub fn runs(&self, stored_axes: Option<&[usize]>) -> Runs {
+        let (mut axes, mut origin) = (Vec::<StoredAxis>::new(), 0_u64);
+        for at in (0..self.chunk.0.len()).rev() {
+            let own_axis = stored_axes.map_or(at, |order| order[at]);
+            let (all, held) = (&self.chunk.0[own_axis], &self.held.0[own_axis]);
+            let to_stride = product(self.held.0[own_axis + 1..].iter().map(length));
+            origin = origin.wrapping_sub((held.start - all.start) * to_stride);
+            let ranges = |scale: u64| {
+                let scaled = |index: u64| (index - all.start) * scale;
+                let own = self.wanted.axes()[own_axis].iter();
+                own.map(|range| scaled(range.start)..scaled(range.end)).collect()
+            };
+            match axes.last_mut() {
+                _ if length(all) == 1 => {}
+                // An axis that is wanted whole continues along the next slower one.
+                Some(inner) if inner.is_whole() && inner.len * inner.to_stride == to_stride => {
+                    (inner.ranges, inner.len) = (ranges(inner.len), inner.len * length(all));
+                }
+                _ => axes.push(StoredAxis::new(ranges(1), length(all), to_stride)),
+            }
+        }
+        if axes.is_empty() {
+            axes.push(StoredAxis::new(std::iter::once(0..1).collect(), 1, 1));
+        }
+        let step = axes[0].to_stride;
+        axes.reverse();
+        Runs { step, axes, origin, is_done: self.wanted.axes().iter().any(Vec::is_empty) }
+    }
+}
+
+impl StoredAxis {
+    fn new(ranges: Vec<Range<u64>>, len: u64, to_stride: u64) -> Self {
+        Self { ranges, len, to_stride, position: (0, 0) }
+    }
+
+    fn is_whole(&self) -> bool {
+        self.ranges.first() == Some(&(0..self.len))
+    }
+
+    /// Moves on by so many indices. Returns false if that leads back to the first.
+    fn advance(&mut self, indices: u64) -> bool {
+        let (range, offset) = self.position;
+        self.position = if offset + indices < length(&self.ranges[range]) {
+            (range, offset + indices)
+        } else {
+            ((range + 1) % self.ranges.len(), 0)
+        };
+        self.position != (0, 0)
+    }
+}
+
+impl Iterator for Runs {
+    type Item = Run;
+
+    fn next(&mut self) -> Option<Run> {
+        if self.is_done {
+            return None;
+        }
+        let (mut from, mut to) = (0, self.origin);
+        for StoredAxis { ranges, len, to_stride, position: (range, offset) } in &self.axes {
+            let index = ranges[*range].start + offset;
+            (from, to) = (from * len + index, to.wrapping_add(index * to_stride));
+        }
+        let (last, outer) = self.axes.split_last_mut()?;
+        let len = length(&last.ranges[last.position.0]);
+        self.is_done = !last.advance(len) && !outer.iter_mut().rev().any(|axis| axis.advance(1));
+        Some(Run { from: from..from + len, to })
+    }
+}
+
+impl Run {
+    /// The run's bytes in the chunk, if an element has `width` bytes.
+    pub fn bytes(&self, width: usize) -> Range<u64> {
+        self.from.start * width as u64..self.from.end * width as u64
+    }
+}
