@@ -33,8 +33,12 @@ use crate::{
     meta_store::UnreadableRecord,
 };
 
-/// How many job records a new coordinator reads at once.
-const CONCURRENT_JOB_RECOVERIES: usize = 16;
+/// How many job records a new coordinator reads at once: one for each [`RECOVERY_BUDGET_BYTES`] of its
+/// memory, within this range. Each takes a few connections, and two round trips (journal 4102).
+const CONCURRENT_JOB_RECOVERIES: (u64, u64) = (16, 128);
+const RECOVERY_BUDGET_BYTES: u64 = 16 << 20;
+/// A younger record may not be on disk yet, if its writer was killed before it had synced the folder.
+const WRITEBACK_TIME: Duration = Duration::from_secs(30);
 /// Reading a record and saving it again takes about this many times its size.
 const RECORD_MEMORY_FACTOR: u64 = 4;
 /// A node whose budget is less than this many times a record's size has too little left for itself.
@@ -83,7 +87,9 @@ impl JobRecovery {
             let _memory = memory.acquire_many(bytes as u32).await;
             self.recover_or_defer(now, id, since).await
         });
-        let jobs = jobs.buffered(CONCURRENT_JOB_RECOVERIES);
+        let (least, most) = CONCURRENT_JOB_RECOVERIES;
+        let at_once = (self.capacity.memory_bytes / RECOVERY_BUDGET_BYTES).clamp(least, most);
+        let jobs = jobs.buffered(at_once as usize);
         let mut jobs: Vec<Job> = jobs.filter_map(future::ready).collect().await;
         jobs.sort_by_key(|job| job.record().arrival);
         jobs
@@ -259,7 +265,10 @@ impl JobRecovery {
             self.load_later(UnloadedJob::new(&record, age, bytes, (now, since_saved)));
             return Ok(None);
         }
+        let has_run = record.running_in_term.is_some();
         self.count_failover(&mut record, age + since_saved).await?;
+        // The record of a job that has only waited stays as it is. The store's clock tells its age.
+        let must_save = has_run || record.running_in_term.is_some() || since_saved < WRITEBACK_TIME;
         let plan = if record.deadline.has_long_passed() {
             Err(Error::failed(FailureKind::NodesLost, Deadline::nodes_lost_error().message))
         } else {
@@ -273,7 +282,12 @@ impl JobRecovery {
             }
         };
         self.loaded_bytes.lock().insert(id, job.plan().memory_bytes);
-        let saving = records::save_job(store, job.record(), job.plan(), job.age(Instant::now()));
+        let saving = async {
+            if must_save {
+                records::save_job(store, job.record(), job.plan(), job.age(Instant::now())).await?;
+            }
+            Ok(())
+        };
         let (saved, seen) = futures::join!(saving, self.look_into_dest(job.record()));
         let (listed, is_taken_back) = seen.unwrap_or_default();
         job.set_listed_manifests(listed);

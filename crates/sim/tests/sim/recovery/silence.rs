@@ -407,10 +407,11 @@ fn a_job_on_two_nodes_that_gets_nowhere_fails_within_three_minutes() {
 }
 
 /// The kills last just over two minutes, and in one run in twenty the job gets no further meanwhile.
+/// There are enough seeds to show a rise to one in four.
 #[test]
 fn a_job_on_three_nodes_outlives_thirty_coordinators_unless_it_gets_nowhere() {
     let failed_s =
-        (0..12).into_par_iter().flat_map(|seed| failed_while_keeping_nothing_s(seed, (3, 6)));
+        (0..36).into_par_iter().flat_map(|seed| failed_while_keeping_nothing_s(seed, (3, 6)));
     let failed_s: Vec<_> = failed_s.collect();
     assert!(failed_s.len() < 6 && failed_s.iter().all(|&at_s| at_s < 183.0), "{failed_s:?}");
 }
