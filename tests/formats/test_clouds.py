@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import gzip
 import itertools
 import json
 import signal
@@ -11,7 +12,7 @@ import xarray as xr
 import zarr
 
 import gridshift as python_api
-from support import chunk_hashes, gridshift
+from support import chunk_hashes, files, gridshift
 from support.data import netcdf
 from support.data.archives import chunk_path, weather, write
 from support.data.netcdf import P90
@@ -56,11 +57,11 @@ def stores(options: dict) -> dict:
 def test_every_layout_is_read(request, tmp_path, new_cluster, archives, expected, service):
     server = request.getfixturevalue("gcs" if service == "web" else service)
     server.upload(archives, url := f"{server.bucket()}/in")
-    files = "net cdf"
+    netcdf_files = "net cdf"
     if service == "web":
-        url, files = url.replace("gs:/", server.origin), "net%20cdf/{2019,2020}.nc"
+        url, netcdf_files = url.replace("gs:/", server.origin), "net%20cdf/{2019,2020}.nc"
     remote = new_cluster(2, env=server.env)
-    for number, name in enumerate([*LAYOUTS, files]):
+    for number, name in enumerate([*LAYOUTS, netcdf_files]):
         remote.run(f"{url}/{name}", tmp_path / f"out{number}", *P90)
         assert chunk_hashes(tmp_path / f"out{number}") == chunk_hashes(expected), name
 
@@ -207,11 +208,39 @@ def test_a_partly_filled_chunk_of_labels_needs_no_ranges(tmp_path, cluster):
     xr.testing.assert_equal(python_api.open(tmp_path / "out"), data.isel(time=slice(4, 8)))
 
 
+def compressing(folder, stored):
+    """A server that keeps `folder` compressed, and so cuts its ranges from those bytes."""
+    for file in files(folder):
+        (target := stored / file.relative_to(folder)).parent.mkdir(parents=True, exist_ok=True)
+        target.write_bytes(gzip.compress(file.read_bytes()))
+
+    def respond(request):
+        status, headers, body = files_in(stored)(request)
+        return status, headers | ({"Content-Encoding": "gzip"} if status < 300 else {}), body
+
+    return respond
+
+
+@pytest.mark.parametrize(
+    ("is_chunked", "is_compressed", "layout"),
+    [(True, False, "v3"), (True, False, "sharded"), (False, True, "v2"), (True, True, "v3")],
+)
+def test_chunked_and_compressed_answers_are_read(
+    tmp_path, cluster, archives, expected, is_chunked, is_compressed, layout
+):
+    respond = compressing(archives, tmp_path / "gz") if is_compressed else files_in(archives)
+    with WebServer(respond) as web:
+        web.is_chunked = is_chunked
+        cluster.run(f"{web.origin}/{layout}", tmp_path / "out", *P90)
+    assert chunk_hashes(tmp_path / "out") == chunk_hashes(expected)
+
+
 def test_what_a_web_server_lacks_is_named(tmp_path, archives):
     write(weather(), tmp_path / "plain", {})
     for respond, source, problem in [
         (lacking("ETag", archives), "v3", "no ETag or Last-Modified"),
         (lacking("Range", archives), "net cdf/2019.nc", "Range request not supported"),
+        (compressing(archives, tmp_path / "gz"), "net cdf/2019.nc", "compresses the file"),
         (files_in(archives), "net cdf/*.nc", "cannot list"),
         (files_in(tmp_path), "plain", "no consolidated metadata"),
     ]:

@@ -28,6 +28,10 @@ const BUCKET_POLL_INTERVAL: Duration = Duration::from_secs(5);
 /// How long a bucket has to show that it is still there, after one of its requests has timed out.
 const SIGN_OF_LIFE_TIMEOUT: Duration = Duration::from_secs(5);
 
+tokio::task_local! {
+    static UNSEEN_WORK_BYTES: u64;
+}
+
 /// An error that says whether another attempt may succeed. Implement it for an error type that
 /// wraps this crate's, and pass the question on:
 ///
@@ -205,9 +209,14 @@ pub(crate) async fn while_bucket_answers<T>(
     };
     tokio::select! {
         biased;
-        answer = request => answer,
+        answer = UNSEEN_WORK_BYTES.scope(len, request) => answer,
         silent = signs_of_life => silent,
     }
+}
+
+/// The bytes that a bucket copies or joins for the request that is made [`while_bucket_answers`].
+pub(crate) fn unseen_work_bytes() -> u64 {
+    UNSEEN_WORK_BYTES.try_get().unwrap_or(0)
 }
 
 /// Whether `bucket` says what lies at `key`.

@@ -181,7 +181,15 @@ class Handler(http.server.BaseHTTPRequestHandler):
         self.server.seen.append(f"{self.requestline}\n{self.headers}")
         status, headers, body = self.server.respond(self)
         self.send_response_only(status)
-        for name, value in ({"Content-Length": len(body)} | headers).items():
+        if self.server.is_chunked:
+            self.send_header("Transfer-Encoding", "chunked")
+            body = b"".join(
+                b"%x\r\n%b\r\n" % (len(piece), piece) for piece in (body[:1], body[1:]) if piece
+            )
+            body += b"0\r\n\r\n"
+        else:
+            headers = {"Content-Length": len(body)} | headers
+        for name, value in headers.items():
             if name != "Transfer-Encoding":
                 self.send_header(name, value)
         self.end_headers()
@@ -194,6 +202,7 @@ class WebServer(http.server.ThreadingHTTPServer):
     """Answers each request with `respond(request)`: a status, headers and a body."""
 
     request_queue_size = 256
+    is_chunked = False
 
     def __init__(self, respond, tls_folder: Path | None = None):
         """With a `tls_folder` it speaks HTTPS, and leaves its `certificate.pem` there."""

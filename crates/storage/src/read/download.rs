@@ -1,24 +1,25 @@
 //! Reading a span of an object from an object store, all of it from one version.
 //!
 //! A large span is fetched as several ranges at once, because one connection is far slower than a
-//! node. If a body stalls, the rest of it is requested again.
+//! node. If a body [is late](BodyPace::is_late), the rest of it is requested again.
 
-use std::{io, ops::Range, sync::Arc};
+use std::{io, ops::Range, pin::pin, sync::Arc};
 
 use bytes::Bytes;
 use futures::{
-    StreamExt, TryStreamExt,
+    FutureExt, StreamExt, TryStreamExt,
+    future::{BoxFuture, OptionFuture},
     stream::{self, BoxStream},
 };
 use object_store::{
     GetOptions, GetRange, ObjectMeta, ObjectStore, ObjectStoreExt, Result, path::Path as Key,
 };
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::ByteSpan;
 use crate::{
     FetchLimits, Location, RecentSince, Sha256, Version, WatchedRequest,
-    remote::{BucketTraffic, RequestPermit, Trickle},
+    remote::{BodyPace, BucketTraffic, RequestPermit, Trickle},
     watch,
 };
 
@@ -57,9 +58,11 @@ pub(crate) struct Download {
     reply: Option<ResponseBody>,
 }
 
+type Pieces = BoxStream<'static, Result<Bytes>>;
+
 /// The body of a response, which keeps its permit from the request window until it is dropped.
 struct ResponseBody {
-    body: BoxStream<'static, Result<Bytes>>,
+    body: Pieces,
     _permit: Option<RequestPermit>,
     /// Headers are no answer yet, so the request lasts until its body has arrived.
     request: WatchedRequest,
@@ -187,51 +190,78 @@ impl RemoteReader {
         key: &Key,
         version: Version,
         (end, read_bytes): (u64, usize),
-        mut reply: Option<ResponseBody>,
-        mut into: &mut [u8],
+        reply: Option<ResponseBody>,
+        into: &mut [u8],
     ) -> Result<(), DownloadError> {
-        let mut trickle = Trickle::default();
-        while !into.is_empty() {
-            let Some(ResponseBody { body, .. }) = &mut reply else {
-                let rest = GetRange::Bounded(end - into.len() as u64..end);
-                let download = self.request(key.clone(), Some(rest)).await?;
-                if download.version != version {
-                    return Err(DownloadError::Changed);
-                }
-                reply = download.reply;
-                continue;
-            };
-            let piece = tokio::select! {
+        if into.is_empty() {
+            return Ok(());
+        }
+        let mut reply = if let Some(reply) = reply {
+            reply
+        } else {
+            let range = GetRange::Bounded(end - into.len() as u64..end);
+            let download = self.request(key.clone(), Some(range)).await?;
+            download.reply.filter(|_| download.version == version).ok_or(DownloadError::Changed)?
+        };
+        // A repeat goes under the permit of the body that it replaces, and so waits in no queue.
+        let ask_for_rest = |len: usize| {
+            let rest = GetOptions::new().with_range(Some(end - len as u64..end));
+            async move {
+                let rest = self.store.get_opts(key, rest).await.ok()?;
+                (self.version_of(&rest.meta) == version).then(|| (rest.into_stream(), len))
+            }
+            .boxed()
+        };
+        let outcome = self.fill(into, read_bytes, &mut reply.body, ask_for_rest).await;
+        reply.request.end(outcome.is_ok());
+        outcome
+    }
+
+    /// Fills `into` from `body`, as a part of a read of `read_bytes`. A late body is read on until
+    /// `ask_for_rest` brings a new one with the last so many bytes, which a server without ranges never does.
+    async fn fill<'a>(
+        &self,
+        mut into: &mut [u8],
+        read_bytes: usize,
+        body: &mut Pieces,
+        ask_for_rest: impl Fn(usize) -> BoxFuture<'a, Option<(Pieces, usize)>>,
+    ) -> Result<(), DownloadError> {
+        let mut pace = self.traffic.hedging.body(into.len() as u64);
+        let (mut trickle, mut look) = (Trickle::default(), pin!(sleep(BodyPace::LOOK_INTERVAL)));
+        // The first bytes of a new body have meanwhile come from the old one.
+        let (mut repeat, mut may_repeat, mut known_bytes) = (None, true, 0);
+        loop {
+            tokio::select! {
                 biased;
-                piece = body.try_next() => Some(piece),
-                () = self.traffic.reads.stall() => None,
-            };
-            let outcome = match piece {
-                Some(Ok(Some(piece))) => {
-                    watch::StoreWatch::count_read(piece.len() as f64 / read_bytes as f64);
-                    let written = io::Write::write_all(&mut into, &piece).map_err(io_failure);
-                    if into.is_empty() {
-                        written
-                    } else {
-                        written.and(note_piece(&mut trickle, &piece))
+                Some(rest) = OptionFuture::from(repeat.as_mut()) => {
+                    let rest: Option<(Pieces, usize)> = rest;
+                    (repeat, may_repeat) = (None, rest.is_some());
+                    if let Some((rest, len)) = rest {
+                        (*body, known_bytes) = (rest, len - into.len());
+                        pace.switch();
                     }
                 }
-                Some(Ok(None)) => Err(io_failure(io::ErrorKind::UnexpectedEof.into())),
-                Some(Err(error)) => Err(error.into()),
-                None => {
-                    reply = None;
-                    continue;
+                piece = body.try_next() => {
+                    let piece = piece?.ok_or_else(|| io_failure(io::ErrorKind::UnexpectedEof.into()))?;
+                    let new = &piece[known_bytes.min(piece.len())..];
+                    known_bytes = known_bytes.saturating_sub(piece.len());
+                    io::Write::write_all(&mut into, new).map_err(io_failure)?;
+                    pace.add(new.len() as u64);
+                    watch::StoreWatch::count_read(new.len() as f64 / read_bytes as f64);
+                    if into.is_empty() {
+                        watch::pulse();
+                        return Ok(());
+                    }
+                    note_piece(&mut trickle, &piece)?;
                 }
-            };
-            if into.is_empty() {
-                watch::pulse();
-            }
-            if outcome.is_err() || into.is_empty() {
-                reply.take().into_iter().for_each(|reply| reply.request.end(outcome.is_ok()));
-                return outcome;
+                () = &mut look, if may_repeat => {
+                    look.as_mut().reset(Instant::now() + BodyPace::LOOK_INTERVAL);
+                    if pace.is_late() {
+                        (repeat, may_repeat) = (Some(ask_for_rest(into.len())), false);
+                    }
+                }
             }
         }
-        Ok(())
     }
 
     async fn request(&self, key: Key, range: Option<GetRange>) -> Result<Download> {
@@ -280,7 +310,10 @@ pub(super) fn version_of_tag(object: &ObjectMeta) -> Option<Version> {
 mod tests {
     use std::time::Duration;
 
-    use object_store::memory::InMemory;
+    use object_store::{
+        memory::InMemory,
+        throttle::{ThrottleConfig, ThrottledStore},
+    };
 
     use super::*;
 
@@ -340,7 +373,40 @@ mod tests {
         assert_eq!(into, bytes(0)[10..1000]);
     }
 
-    /// Reads 100 kB, which come in pieces of `bytes`, each after `pause_ms`.
+    /// Reads 4 MB whose first body comes at 150 kB/s, from a store that answers after 30 ms and then
+    /// has the bytes of `seed`. Returns how long that takes.
+    async fn read_beside_fast_ones(seed: u8) -> Duration {
+        const PIECE: usize = 1500;
+        let (remote, mut into) = (remote().await, vec![0; 4_000_000]);
+        let open = async || remote.open("chunk", ByteSpan::Range(0..4_000_000)).await.unwrap();
+        assert!(remote.receive(open().await, &mut into).await.is_ok());
+        let (mut download, all) = (open().await, Bytes::from(bytes(0)).slice(..into.len()));
+        let starts = stream::iter((0..all.len()).step_by(PIECE));
+        let trickle = starts.then(move |start| {
+            let piece = all.slice(start..all.len().min(start + PIECE));
+            sleep(Duration::from_millis(10)).map(|()| Ok(piece))
+        });
+        download.reply.as_mut().unwrap().body = trickle.boxed();
+        if seed != 0 {
+            remote.store.put(&"chunk".into(), bytes(seed).into()).await.unwrap();
+        }
+        let wait_get_per_call = Duration::from_millis(30);
+        let config = ThrottleConfig { wait_get_per_call, ..ThrottleConfig::default() };
+        let store = Arc::new(ThrottledStore::new(remote.store.clone(), config));
+        let (remote, began) = (RemoteReader { store, ..remote }, Instant::now());
+        into.fill(0);
+        assert!(remote.receive(download, &mut into).await.is_ok());
+        assert!(into == bytes(0)[..into.len()]);
+        began.elapsed()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_rest_of_a_slow_body_comes_from_a_new_request_of_the_same_version() {
+        assert!(read_beside_fast_ones(0).await < Duration::from_secs(1));
+        assert!(read_beside_fast_ones(1).await > Duration::from_secs(26));
+    }
+
+    /// Reads 100 kB, which come in pieces of `bytes`, each after `pause_ms`. No other request brings them.
     async fn read_slowly(bytes: usize, pause_ms: u64) -> Result<(), DownloadError> {
         let remote = remote().await;
         let mut download = remote.open("chunk", ByteSpan::Range(0..100_000)).await.unwrap();
@@ -349,6 +415,7 @@ mod tests {
             Ok(vec![0; bytes].into())
         });
         download.reply.as_mut().unwrap().body = trickle.boxed();
+        remote.store.delete(&"chunk".into()).await.unwrap();
         remote.receive(download, &mut vec![0; 100_000]).await
     }
 

@@ -15,12 +15,12 @@ use parking_lot::Mutex;
 use super::{
     Bucket, BucketTraffic, ConditionalWrites, Service,
     client::HedgingClient,
-    conditional::{AzureWrites, GcsWrites, S3Writes, SubstitutingClient},
+    conditional::{AzureWrites, GcsWrites, HedgedUploads, S3Writes, SubstitutingClient},
     conflicts::ConflictRetries,
     credentials::{Credentials, Options, Provider, RenewingClient, Settings},
     guard::{GuardedClient, Rules},
     listings::CheckedListings,
-    uploads::{UploadWindow, Windowed},
+    uploads::{UploadWindow, WindowedStore},
 };
 
 /// The longest pause between a client's own retries of one request.
@@ -112,7 +112,7 @@ impl Bucket<'_> {
 
     fn build(&self, options: &Options, connector: Connector) -> Result<Client> {
         let (bucket, window) = (self.name.to_owned(), UploadWindow::new());
-        let credentials = connector.credentials.clone();
+        let (credentials, traffic) = (connector.credentials.clone(), connector.traffic.clone());
         let (inner, writes): (Arc<dyn ObjectStore>, Option<Arc<dyn ConditionalWrites>>) = match self
             .service
         {
@@ -123,7 +123,9 @@ impl Bucket<'_> {
                         .with_credentials(Provider::<AwsCredential>::new(&credentials))
                         .build()?,
                 );
-                (store.clone(), Some(Arc::new(S3Writes { store, bucket })))
+                let inner = Arc::new(S3Writes { store: store.clone(), bucket });
+                let traffic = traffic.clone();
+                (store.clone(), Some(Arc::new(HedgedUploads { inner, store, traffic })))
             }
             Service::Gcs => {
                 let builder = self.gcs_builder(options, connector)?;
@@ -152,7 +154,7 @@ impl Bucket<'_> {
                 (Arc::new(builder.build()?), None)
             }
         };
-        Ok(Client { store: Arc::new(Windowed { inner, window }), writes })
+        Ok(Client { store: Arc::new(WindowedStore { inner, window, traffic }), writes })
     }
 }
 
@@ -173,9 +175,8 @@ struct Connector {
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> Result<HttpClient> {
-        let guarded = GuardedClient::new(options, self.rules.clone()).map_err(|error| {
-            object_store::Error::Generic { store: "HTTP", source: error.into() }
-        })?;
+        let guarded = GuardedClient::new(options, self.rules.clone())
+            .map_err(|error| object_store::Error::Generic { store: "HTTP", source: error })?;
         let hedging = HedgingClient::new(HttpClient::new(guarded), self.traffic.clone());
         let checked = CheckedListings(HttpClient::new(hedging));
         let inner = HttpClient::new(ConflictRetries(HttpClient::new(checked)));

@@ -18,17 +18,18 @@ use futures::{StreamExt, stream};
 use http::{HeaderMap, HeaderValue, Method, StatusCode, header};
 use http_body_util::{BodyExt, Collected, Limited};
 use object_store::{
-    ClientConfigKey, ClientOptions,
+    ClientOptions,
     client::{HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpResponseBody, HttpService},
 };
 use percent_encoding::percent_decode_str;
-use rand::seq::SliceRandom;
-use reqwest::{Url, dns, redirect};
+use reqwest::Url;
 
 use super::{
     Service,
     credentials::Options,
+    encodings,
     error_page::with_error_code_only,
+    http_options::{self, BadOption, read_timeout},
     regions::{self, SignedRegion},
     trickle::unless_trickling,
     uploads::MIN_WINDOWED_BYTES,
@@ -40,10 +41,6 @@ use crate::{
     retry::{Patience, unless_silent},
 };
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-/// A large object may take long to arrive, so only a pause in the transfer times out quickly.
-const READ_TIMEOUT: Duration = Duration::from_secs(30);
-const REQUEST_TIMEOUT: Duration = Duration::from_hours(1);
 const MAX_REDIRECTS: usize = 10;
 /// The response to an upload has at most an error page. A longer one is dropped.
 const MAX_UPLOAD_RESPONSE_BYTES: usize = 64 << 10;
@@ -216,26 +213,9 @@ pub(super) struct GuardedClient {
 }
 
 impl GuardedClient {
-    pub fn new(options: &ClientOptions, rules: Arc<Rules>) -> reqwest::Result<Self> {
-        let inner = Self::builder(options)?.read_timeout(READ_TIMEOUT).build()?;
-        Ok(Self { inner, uploader: Self::builder(options)?.build()?, rules })
-    }
-
-    fn builder(options: &ClientOptions) -> reqwest::Result<reqwest::ClientBuilder> {
-        let is_set = |key| options.get_config_value(&key).is_some_and(|value| value == "true");
-        let mut builder = reqwest::Client::builder()
-            .user_agent(concat!("gridshift/", env!("CARGO_PKG_VERSION")))
-            .redirect(redirect::Policy::none())
-            .http1_only()
-            .dns_resolver(ShuffledAddresses)
-            .connect_timeout(CONNECT_TIMEOUT)
-            .timeout(REQUEST_TIMEOUT)
-            .https_only(!is_set(ClientConfigKey::AllowHttp))
-            .danger_accept_invalid_certs(is_set(ClientConfigKey::AllowInvalidCertificates));
-        if let Some(proxy) = options.get_config_value(&ClientConfigKey::ProxyUrl) {
-            builder = builder.proxy(reqwest::Proxy::all(proxy)?);
-        }
-        Ok(builder)
+    pub fn new(options: &ClientOptions, rules: Arc<Rules>) -> Result<Self, BadOption> {
+        let inner = http_options::builder(options)?.read_timeout(read_timeout(options)?).build()?;
+        Ok(Self { inner, uploader: http_options::builder(options)?.build()?, rules })
     }
 
     /// Sends one request.
@@ -287,6 +267,9 @@ impl GuardedClient {
             let mut sent = request.clone();
             if self.rules.service == Service::Web || redirects > 0 {
                 self.rules.address(&mut sent, url.clone())?;
+                // Without this header a server may choose any encoding.
+                let plain = HeaderValue::from_static("identity");
+                sent.headers_mut().insert(header::ACCEPT_ENCODING, plain);
             }
             let sent_at = SystemTime::now();
             let response = self.send(sent).await?;
@@ -316,8 +299,12 @@ impl GuardedClient {
     async fn read_from_bucket(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let is_head_with_token = request.method() == Method::HEAD
             && request.headers().contains_key("x-amz-security-token");
-        let signed = SignedRegion::of(&request);
+        let (signed, is_get) = (SignedRegion::of(&request), request.method() == Method::GET);
         let mut response = self.read(request).await?;
+        // Only an object has an `ETag`. A listing needs no length.
+        if is_get && response.headers().contains_key(header::ETAG) {
+            return encodings::with_length(response).await;
+        }
         if is_head_with_token && response.status() == StatusCode::BAD_REQUEST {
             signed.check(response.status(), response.headers(), None)?;
             *response.body_mut() = String::from("<Code>ExpiredToken</Code>").into();
@@ -331,7 +318,9 @@ impl GuardedClient {
         let url = url.map_err(|_| unservable("the URL is invalid"))?;
         let mut response = self.read(request.clone()).await?;
         let status = response.status().as_u16();
-        if request.method() == Method::HEAD && [403, 405, 501].contains(&status) {
+        if request.method() == Method::GET {
+            response = encodings::decoded(response).await?;
+        } else if [403, 405, 501].contains(&status) || encodings::hides_size(&response) {
             response = self.head_by_get(request).await?;
         }
         let has = |name| response.headers().contains_key(name);
@@ -350,8 +339,13 @@ impl GuardedClient {
     /// The response to a HEAD request, from a GET of one byte. A signed URL holds for one method.
     async fn head_by_get(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
         *request.method_mut() = Method::GET;
-        request.headers_mut().insert(header::RANGE, HeaderValue::from_static("bytes=0-0"));
-        let mut response = self.read(request).await?;
+        let mut first_byte = request.clone();
+        first_byte.headers_mut().insert(header::RANGE, HeaderValue::from_static("bytes=0-0"));
+        let mut response = self.read(first_byte).await?;
+        if encodings::is_encoded(&response) && response.status() == StatusCode::PARTIAL_CONTENT {
+            response = self.read(request).await?;
+        }
+        let mut response = encodings::decoded(response).await?;
         if let Some(size) = object_size(response.headers()) {
             response.headers_mut().insert(header::CONTENT_LENGTH, size.into());
             *response.status_mut() = StatusCode::OK;
@@ -431,21 +425,6 @@ impl GuardedClient {
             status if status.is_success() => Ok(response),
             _ => with_error_code_only(response, &signed).await,
         }
-    }
-}
-
-/// Resolves a host to its addresses in a random order, which spreads connections over a store's
-/// servers. `object_store`'s own client does the same.
-struct ShuffledAddresses;
-
-impl dns::Resolve for ShuffledAddresses {
-    fn resolve(&self, host: dns::Name) -> dns::Resolving {
-        Box::pin(async move {
-            let mut addresses: Vec<_> =
-                tokio::net::lookup_host((host.as_str(), 0)).await?.collect();
-            addresses.shuffle(&mut rand::rng());
-            Ok(Box::new(addresses.into_iter()) as dns::Addrs)
-        })
     }
 }
 

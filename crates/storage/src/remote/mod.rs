@@ -3,7 +3,7 @@
 //!
 //! ```text
 //!   chunk read ─► RequestWindow ─► object_store ─► HedgingClient ─► GuardedClient ─► reqwest
-//!                 how many at once   signs, parses   hedges reads,    checks redirects,
+//!                 how many at once   signs, parses   repeats if late, checks redirects,
 //!                       ▲                            waits out        keeps secrets
 //!                       └──────────── slow down ──── "slow down"      out of errors
 //! ```
@@ -19,10 +19,14 @@ mod conditional;
 mod conflicts;
 mod connect;
 mod credentials;
+mod encodings;
 mod error_page;
 mod guard;
 mod hedging;
+mod http_options;
+mod late_copies;
 mod listings;
+mod overload;
 mod regions;
 mod trickle;
 mod uploads;
@@ -37,7 +41,7 @@ pub(crate) use self::{
     bucket::{Bucket, Service, canonical_url},
     conditional::{CHECKSUM_METADATA, PlainWrites, checksum_attributes},
     guard::Unservable,
-    hedging::Hedging,
+    hedging::{BodyPace, Hedging},
     regions::WrongRegion,
     trickle::Trickle,
     window::RequestWindow,
@@ -54,11 +58,7 @@ use crate::read::{lookup::Described, shared_lookups::SharedLookups};
 #[derive(Debug, Default)]
 pub struct BucketTraffic {
     pub(crate) window: RequestWindow,
-    /// The hedging of reads of objects.
-    pub(crate) reads: Hedging,
-    /// The hedging of listings. They take far longer than reads, so they have their own latency
-    /// estimate.
-    pub(crate) listings: Hedging,
+    pub(crate) hedging: Hedging,
     /// The lookups of versions that are under way.
     pub(crate) lookups: SharedLookups<Vec<Described>>,
 }

@@ -7,10 +7,14 @@
 use std::{collections::VecDeque, fmt, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
-use futures::stream::BoxStream;
+use futures::{
+    StreamExt,
+    stream::{self, BoxStream},
+};
 use object_store::{
     CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
-    PutMultipartOptions, PutOptions, PutPayload, PutResult, Result, UploadPart, path::Path,
+    PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result, UploadPart,
+    path::Path,
 };
 use parking_lot::Mutex;
 use tokio::{
@@ -18,6 +22,9 @@ use tokio::{
     time::{Instant, timeout},
 };
 
+use super::{
+    BucketTraffic, client::hedging_writes, conditional::failed, hedging::Step, late_copies,
+};
 use crate::{StoreWatch, watch};
 
 /// A smaller upload, such as a lease or a manifest, never waits for the window.
@@ -30,6 +37,10 @@ const QUICK_UPLOAD: Duration = Duration::from_secs(3);
 const SLOW_UPLOAD: Duration = Duration::from_secs(10);
 /// How often an upload that waits for its turn looks whether those ahead of it are moving.
 const TURN_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// How many keys S3 deletes in one request, and how many such requests `object_store` would send at once.
+const DELETE_BATCH_KEYS: usize = 1000;
+const CONCURRENT_DELETE_BATCHES: usize = 20;
 
 /// Limits the bytes that are being uploaded, and serves those that wait in order of arrival.
 #[derive(Debug)]
@@ -143,28 +154,62 @@ impl Drop for UploadPermit {
     }
 }
 
-/// A store, or one multipart upload to it, whose large writes go through an [`UploadWindow`].
-pub(super) struct Windowed<T> {
-    pub inner: T,
+/// Opens an upload by `begin`, and a second one if that is late. Whichever is opened in vain goes to `abort`.
+/// If this process ends first, that upload stays open, without any part.
+pub(super) async fn begin_upload<T, B, A>(
+    traffic: &BucketTraffic,
+    begin: impl Fn() -> B,
+    abort: impl Fn(T) -> A + Copy + Send + 'static,
+) -> Result<T>
+where
+    T: Send + 'static,
+    B: Future<Output = Result<T>> + Send + 'static,
+    A: Future<Output = Result<()>> + Send,
+{
+    let copy = || {
+        let (beginning, (answer, answered)) = (begin(), oneshot::channel());
+        tokio::spawn(async move {
+            if let Err(Ok(unwanted)) = answer.send(beginning.await) {
+                abort(unwanted).await.ok();
+            }
+        });
+        async { answered.await.unwrap_or_else(|ended| Err(failed(ended))) }
+    };
+    traffic.hedging.race(Step::BeginUpload, 0, copy, Result::is_ok).await
+}
+
+/// A store whose large writes go through an [`UploadWindow`], and whose writes are hedged where [`late_copies`]
+/// do no harm.
+#[derive(Debug)]
+pub(super) struct WindowedStore {
+    pub inner: Arc<dyn ObjectStore>,
     pub window: Arc<UploadWindow>,
+    pub traffic: Arc<BucketTraffic>,
 }
 
-impl<T: fmt::Debug> fmt::Debug for Windowed<T> {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.inner.fmt(f)
-    }
+/// One multipart upload to a [`WindowedStore`].
+#[derive(Debug)]
+struct WindowedUpload {
+    inner: Box<dyn MultipartUpload>,
+    window: Arc<UploadWindow>,
 }
 
-impl<T: fmt::Display> fmt::Display for Windowed<T> {
+impl fmt::Display for WindowedStore {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.inner.fmt(f)
     }
 }
 
 #[async_trait]
-impl<S: ObjectStore> ObjectStore for Windowed<S> {
+impl ObjectStore for WindowedStore {
     async fn put_opts(&self, key: &Path, data: PutPayload, how: PutOptions) -> Result<PutResult> {
-        self.window.send(data.content_length(), self.inner.put_opts(key, data, how)).await
+        let may_repeat = match how.mode {
+            PutMode::Create => late_copies::is_of_claim(key),
+            PutMode::Overwrite => late_copies::is_single_use(key),
+            PutMode::Update(_) => false,
+        };
+        let (bytes, put) = (data.content_length(), self.inner.put_opts(key, data, how));
+        self.window.send(bytes, hedging_writes(may_repeat, put)).await
     }
 
     async fn put_multipart_opts(
@@ -172,8 +217,13 @@ impl<S: ObjectStore> ObjectStore for Windowed<S> {
         key: &Path,
         how: PutMultipartOptions,
     ) -> Result<Box<dyn MultipartUpload>> {
-        let inner = self.inner.put_multipart_opts(key, how).await?;
-        Ok(Box::new(Windowed { inner, window: self.window.clone() }))
+        let begin = || {
+            let (store, key, how) = (self.inner.clone(), key.clone(), how.clone());
+            async move { store.put_multipart_opts(&key, how).await }
+        };
+        let abort = |mut upload: Box<dyn MultipartUpload>| async move { upload.abort().await };
+        let inner = begin_upload(&self.traffic, begin, abort).await?;
+        Ok(Box::new(WindowedUpload { inner, window: self.window.clone() }))
     }
 
     async fn get_opts(&self, key: &Path, how: GetOptions) -> Result<GetResult> {
@@ -184,7 +234,14 @@ impl<S: ObjectStore> ObjectStore for Windowed<S> {
         &self,
         keys: BoxStream<'static, Result<Path>>,
     ) -> BoxStream<'static, Result<Path>> {
-        self.inner.delete_stream(keys)
+        let store = self.inner.clone();
+        let delete = move |batch: Vec<Result<Path>>| {
+            let may_repeat = batch.iter().flatten().all(late_copies::is_single_use);
+            let outcomes = store.delete_stream(stream::iter(batch).boxed());
+            hedging_writes(may_repeat, outcomes.collect::<Vec<_>>())
+        };
+        let batches = keys.chunks(DELETE_BATCH_KEYS).map(delete);
+        batches.buffered(CONCURRENT_DELETE_BATCHES).flat_map(stream::iter).boxed()
     }
 
     fn list(&self, folder: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
@@ -209,7 +266,7 @@ impl<S: ObjectStore> ObjectStore for Windowed<S> {
 }
 
 #[async_trait]
-impl MultipartUpload for Windowed<Box<dyn MultipartUpload>> {
+impl MultipartUpload for WindowedUpload {
     fn put_part(&mut self, data: PutPayload) -> UploadPart {
         // This gives the part its place in the file. Nothing is sent until the future is polled.
         let (window, bytes, part) =
@@ -228,10 +285,10 @@ impl MultipartUpload for Windowed<Box<dyn MultipartUpload>> {
 
 #[cfg(test)]
 mod tests {
-    use std::future::pending;
+    use std::{future::pending, sync::atomic::Ordering::Relaxed};
 
     use futures::future::join_all;
-    use tokio::time::sleep;
+    use tokio::{sync::mpsc::UnboundedSender, time::sleep};
 
     use super::*;
     use crate::retry::{Patience, with_deadline};
@@ -278,5 +335,23 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn uploads_that_wait_for_a_silent_store_time_out_together() {
         assert_eq!(upload_all(async || pending().await).await, (0, Duration::from_secs(30)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_upload_that_is_opened_after_its_repeat_is_aborted() {
+        let (aborts, mut aborted) = tokio::sync::mpsc::unbounded_channel();
+        let copies = std::sync::atomic::AtomicU64::new(0);
+        let begin = || {
+            let (number, aborts) = (copies.fetch_add(1, Relaxed), aborts.clone());
+            async move {
+                sleep(Duration::from_secs(if number == 0 { 9 } else { 0 })).await;
+                Ok((number, aborts))
+            }
+        };
+        let abort = |(number, aborts): (u64, UnboundedSender<u64>)| async move {
+            aborts.send(number).map_err(failed)
+        };
+        let (opened, _) = begin_upload(&BucketTraffic::default(), begin, abort).await.unwrap();
+        assert_eq!((opened, aborted.recv().await), (1, Some(0)));
     }
 }

@@ -12,6 +12,7 @@
 
 mod azure;
 mod gcs;
+mod hedged;
 mod plain;
 mod request;
 mod s3;
@@ -26,6 +27,7 @@ pub(crate) use self::plain::PlainWrites;
 pub(super) use self::{
     azure::AzureWrites,
     gcs::GcsWrites,
+    hedged::HedgedUploads,
     request::{SubstitutingClient, failed},
     s3::S3Writes,
 };

@@ -39,7 +39,7 @@ use self::known::KNOWN;
 pub use self::known::credentials_known_to_child;
 pub(super) use self::{
     client::RenewingClient,
-    settings::{Options, Settings},
+    settings::{Options, Settings, is_false},
     signer::{BODY_HASH, Signer},
 };
 use super::Bucket;

@@ -165,7 +165,7 @@ fn is_key<Key: FromStr>(name: &str, prefix: &str) -> bool {
 }
 
 /// Whether `object_store` reads this value of an option as false.
-fn is_false(value: &str) -> bool {
+pub(crate) fn is_false(value: &str) -> bool {
     ["0", "false", "off", "no", "n"].iter().any(|word| value.eq_ignore_ascii_case(word))
 }
 

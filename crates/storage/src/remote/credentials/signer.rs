@@ -144,7 +144,10 @@ impl HttpConnector for TokenClient {
 impl HttpService for TokenClient {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let client = GuardedClient::new(&self.0, self.1.clone());
-        client.map_err(|error| HttpError::new(HttpErrorKind::Unknown, error))?.call(request).await
+        client
+            .map_err(|error| HttpError::new_boxed(HttpErrorKind::Unknown, error))?
+            .call(request)
+            .await
     }
 }
 
