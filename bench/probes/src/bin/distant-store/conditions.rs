@@ -37,6 +37,9 @@ pub struct Conditions {
     /// Stall in the middle of the reply, and not before it
     #[arg(long)]
     stall_bodies: bool,
+    /// Stall only requests with these methods
+    #[arg(long, value_delimiter = ',')]
+    stall_methods: Vec<String>,
     /// The speed of one connection
     #[arg(long)]
     connection_mb_s: Option<f64>,
@@ -62,11 +65,13 @@ impl Conditions {
     }
 
     /// The delay before a reply, and the stall in its body.
-    pub fn draw_delays(&self) -> (Duration, Option<Duration>) {
+    pub fn draw_delays(&self, method: &str) -> (Duration, Option<Duration>) {
         let factor = (self.tail_share / (1.0 - rand::random::<f64>())).clamp(1.0, MAX_TAIL_FACTOR);
         let delay = Duration::from_millis(self.delay_ms).mul_f64(factor);
-        let stall =
-            rand::random_bool(self.stall_share).then_some(Duration::from_millis(self.stall_ms));
+        let is_struck =
+            self.stall_methods.is_empty() || self.stall_methods.iter().any(|own| own == method);
+        let stalls = is_struck && rand::random_bool(self.stall_share);
+        let stall = stalls.then_some(Duration::from_millis(self.stall_ms));
         if self.stall_bodies { (delay, stall) } else { (delay + stall.unwrap_or_default(), None) }
     }
 

@@ -151,7 +151,7 @@ impl Connection {
         let is_limited =
             own_reply.is_some() && !is_near || store.archive.is_none() && request.method == "GET";
         let is_refused = is_limited && (conditions.refuses() || !store.requests.admits());
-        let (delay, body_stall) = conditions.draw_delays();
+        let (delay, body_stall) = conditions.draw_delays(&request.method);
         if !is_near && !delay.is_zero() {
             sleep(delay).await;
         }
