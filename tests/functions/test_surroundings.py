@@ -1,11 +1,12 @@
 """What a function takes from around it: the environment, warnings, and the other cells."""
 
 import base64
-import contextlib
+import calendar
 import decimal
 import functools
 import os
 import subprocess
+import time
 import warnings
 import zlib
 
@@ -220,11 +221,36 @@ def test_a_trials_process_keeps_its_id_until_its_group_is_killed(monkeypatch):
     assert was_taken == [True]
 
 
-@pytest.mark.xfail(reason="the standard library needs no `setup=`", raises=AssertionError)
-def test_a_setting_of_the_standard_library_reaches_the_nodes_or_is_refused():
-    def third(values, axis):
-        return values.max(axis) * float(decimal.Decimal(1) / 3)
+def test_settings_of_the_standard_library_reach_the_nodes(monkeypatch, request):
+    def scaled(values, axis):
+        third, hour = float(decimal.Decimal(1) / 3), time.localtime(0).tm_hour
+        return values.max(axis) * third + calendar.firstweekday() + hour
 
-    with decimal.localcontext(prec=2), contextlib.suppress(gridshift.RequestRefused):
-        found = gridshift.source(T2M).reduce(third, "time").values
-        np.testing.assert_allclose(found, T2M.reduce(third, "time"), rtol=1e-6)
+    request.addfinalizer(lambda: (monkeypatch.undo(), time.tzset(), calendar.setfirstweekday(0)))
+    monkeypatch.setenv("TZ", "EAST-9")
+    time.tzset()
+    calendar.setfirstweekday(calendar.SUNDAY)
+    with decimal.localcontext(prec=2):
+        found = gridshift.source(T2M).reduce(scaled, "time").values
+    np.testing.assert_allclose(found, T2M.max("time") * 0.33 + 6 + 9, rtol=1e-6)
+
+
+@pytest.mark.parametrize("draws", [None, "fresh", "global", "held"])
+def test_outputs_that_need_separate_calls_may_not_be_random(tmp_path, draws):
+    def noisy(block):
+        generators = {"fresh": np.random.default_rng(), "global": np.random, "held": held}
+        return block + (generators[draws].random() if draws else 1)
+
+    held, data = (
+        np.random.default_rng(1),
+        xr.Dataset({"t2m": T2M, "first": T2M[0].drop_vars("time")}),
+    )
+    data.chunk(time=10).to_zarr(tmp_path / "in", consolidated=False)
+    lazy = gridshift.source(xr.open_zarr(tmp_path / "in", consolidated=False))
+    if draws:
+        with pytest.raises(gridshift.RequestRefused, match="different calls"):
+            lazy.map_blocks(noisy)
+        added = lazy.chunk(time=-1).map_blocks(noisy).compute() - data
+        np.testing.assert_allclose(added.t2m[0], added["first"], atol=1e-4)
+    else:
+        xr.testing.assert_allclose(lazy.map_blocks(noisy).compute(), data + 1)

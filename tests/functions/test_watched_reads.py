@@ -43,6 +43,9 @@ LOOKS = {
     "glob": lambda folder: glob.glob("*.txt", root_dir=folder),
     "rglob": lambda folder: [*folder.rglob("*.txt")],
     "open": lambda folder: opens(folder / "late.txt"),
+    "exists": lambda folder: [1] * (folder / "late.txt").exists(),
+    "isfile": lambda folder: [1] * os.path.isfile(folder / "late.txt"),
+    "access": lambda folder: [1] * os.access(folder / "late.txt", os.R_OK),
 }
 
 
@@ -57,7 +60,7 @@ def test_a_file_that_appears_makes_another_request(look, cluster, tmp_path):
         lazy.to_zarr(tmp_path / "out", cluster=cluster.location)
 
 
-@pytest.mark.parametrize("way", ["listdir", "glob", "open"])
+@pytest.mark.parametrize("way", ["listdir", "glob", "open", "exists"])
 def test_a_folder_that_only_real_values_need_must_be_listed(way, cluster, tmp_path):
     def factor(peak):
         return 1 + (peak > 200 and len(look(folder)))
@@ -67,6 +70,18 @@ def test_a_folder_that_only_real_values_need_must_be_listed(way, cluster, tmp_pa
     with pytest.raises(gridshift.FunctionFailed, match=r"List its folder in .*files="):
         times(factor).compute(cluster=cluster.location)
     assert times(factor, files=folder).compute(cluster=cluster.location).min() > 200
+
+
+def test_the_time_of_a_file_counts_if_the_function_asks_for_it(cluster, tmp_path):
+    (file := tmp_path / "flag").touch()
+    requests = {"size": os.path.getsize, "time": os.path.getmtime}
+    lazy = {name: times(lambda _, ask=ask: 1 + ask(file)) for name, ask in requests.items()}
+    for name, own in lazy.items():
+        own.to_zarr(tmp_path / name, cluster=cluster.location)
+    os.utime(file, (1, 1))
+    lazy["size"].to_zarr(tmp_path / "size", cluster=cluster.location)
+    with pytest.raises(gridshift.DestinationInUse):
+        lazy["time"].to_zarr(tmp_path / "time", cluster=cluster.location)
 
 
 def test_a_glob_counts_only_by_what_matches(cluster, tmp_path):

@@ -114,7 +114,7 @@ class MapBlocks:
         made = {
             name: variable
             for names in by_cut.values()
-            for name, variable in zip(names, self._outputs(names), strict=True)
+            for name, variable in zip(names, self._outputs(names, len(by_cut) == 1), strict=True)
         }
         self._udf.end_call()
         dropped = set(map(str, known.difference(self.template.coords, self.template.dims)))
@@ -166,7 +166,8 @@ class MapBlocks:
     def _kept_by(self, array: xr.DataArray) -> frozenset[Hashable]:
         return frozenset(filter(self._is_kept, array.dims))
 
-    def _outputs(self, names: Sequence[str | None]) -> list[Variable]:
+    def _outputs(self, names: Sequence[str | None], are_all: bool) -> list[Variable]:
+        """The outputs with these `names`. Unless they `are_all`, others come from other calls."""
         arrays = {name: _arrays_of(self.template)[name] for name in names}
         kept_by_each = [*map(self._kept_by, arrays.values())]
         kept = frozenset.intersection(*kept_by_each)
@@ -196,6 +197,12 @@ class MapBlocks:
         sample, tried = self._sample(kept), None
         if self._udf.memory_bytes is None or self._udf.dtype is None:
             tried = self._udf.try_on_sample(functools.partial(adapter, units=None), sample)
+        if not (are_all or self._udf.is_repeatable(functools.partial(adapter, units=None), sample)):
+            raise RequestRefused(
+                f"{self._udf.name} gives other numbers at each call, and its outputs would come "
+                "from different calls, since only some have a dimension that is cut into chunks\n"
+                "  Put that dimension in one chunk, as in chunk(time=-1)."
+            )
         stated = dict(zip(names, tried.stated if tried else (), strict=False))
         units = {name: own["units"] for name, own in stated.items() if "units" in own}
         adapter = functools.partial(adapter, units=units)

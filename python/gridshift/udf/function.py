@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import functools
 import math
 import os
@@ -77,6 +78,15 @@ class Function:
             f"a trial of the function {self.name} on a random sample {problem}\n"
             "  A trial may fail if you give gridshift.function(func, memory=SIZE, dtype=TYPE)."
         )
+
+    def is_repeatable(self, adapter: Any, sample: trial.Sample) -> bool:
+        """Whether `adapter` gives the same results twice, in a fresh process."""
+        arguments = self._pickled(adapter, None).text, sample.random_block()
+        with contextlib.suppress(subprocess.SubprocessError):
+            timeout_s = 2 * self.timeout_s
+            task = "is_repeatable", arguments, timeout_s, INHERITED_VARIABLES
+            return bool(trial.in_new_process(*task))
+        return True
 
     def code(
         self, adapter: Any, labels: Mapping[str, np.ndarray], tried: trial.Trial | None

@@ -21,7 +21,7 @@ import numpy as np
 import pandas as pd  # type: ignore[import-untyped]
 import xarray as xr
 
-from gridshift.udf.opened_files import LISTING
+from gridshift.udf.opened_files import LISTING, TIME
 from gridshift.udf.pickling import MAX_LOADED_BYTES, is_sent_by_value
 
 _MAX_HASHED_BYTES = 64 << 20
@@ -51,6 +51,9 @@ def _state_of(path: str) -> Any:
     if path.startswith(LISTING):
         return sorted(glob.glob(path.removeprefix(LISTING), recursive=True, include_hidden=True))
     try:
+        if path.startswith(TIME):
+            status = os.stat(path.removeprefix(TIME))
+            return f"{status.st_size} {status.st_mtime_ns}"
         if os.path.isdir(path):
             names = sorted(os.listdir(path))
             return [(name, _state_of(os.path.join(path, name))) for name in names]

@@ -8,10 +8,12 @@ from __future__ import annotations
 
 import contextlib
 import fcntl
+import functools
 import glob
 import inspect
 import linecache
 import os
+import posix
 import sys
 import threading
 import traceback
@@ -22,6 +24,10 @@ from typing import Any
 
 LISTING = "the listing of "
 """Before a pattern of `glob`, it stands for the names that match, and not for their contents."""
+TIME = "the time of "
+"""Before a path, it stands for the time at which that was last changed."""
+_PATH_MODULES = ("genericpath", "pathlib", "posixpath")
+_TESTS_WITH_TIMES = ("getctime", "getmtime", "stat")
 _SYSTEM_FOLDERS = ("/dev/fd", "/etc", "/proc", "/sys")
 _INSTALLED_FOLDERS = {"__pycache__", "dist-packages", "site-packages", "zoneinfo"}
 _COMPILED_READERS = ("h5py", "netCDF4", "pyarrow.parquet")
@@ -57,7 +63,7 @@ class UnlistedFileError(Exception):
 
 
 class OpenedFiles:
-    """Notes the files that Python opens or lists, and those that compiled code has open at a call.
+    """Notes the files that Python opens, tests or lists, and those that compiled code has open.
 
     Before Python 3.12, watching calls slows all code. So it begins only once a package that may
     need it is imported.
@@ -68,9 +74,12 @@ class OpenedFiles:
         """What the process has done whose reads cannot be seen."""
         self._unreported, self._ignored = set[str](), set[str]()
         self._absent, self._patterns, self._updatable = set[str](), set[str](), set[str]()
+        self._timed = set[str]()
         self._free_descriptor, self._calls_left = -1, dict[tuple[str, int], float]()
         self._readers = (*_COMPILED_READERS, *unfamiliar_packages)
         sys.addaudithook(self._on_event)
+        self._watch_tests("stat")
+        self._watch_tests("access")
         if any(name in sys.modules for name in self._readers):
             self._watch_calls()
 
@@ -81,6 +90,7 @@ class OpenedFiles:
         """
         opened, absent, patterns = self._unreported, self._absent, self._patterns
         self._unreported, self._absent, self._patterns = set(), set(), set()
+        timed, self._timed = self._timed, set()
         paths = {path for path in opened.copy() if self._is_data(path) and os.path.isfile(path)}
         if paths:
             # Python reads code to show the line of a warning, and to import what is not compiled.
@@ -89,7 +99,39 @@ class OpenedFiles:
             code += [inspect.getattr_static(module, "__file__", None) for module in modules]
             paths -= {os.path.abspath(path) for path in code if isinstance(path, str)}
         listings = [LISTING + pattern for pattern in patterns.copy() if self._is_data(pattern)]
-        return sorted({*paths, *filter(self._is_data, absent.copy()), *listings})
+        times = [TIME + path for path in timed.copy() if self._is_data(path)]
+        return sorted({*paths, *filter(self._is_data, absent.copy()), *listings, *times})
+
+    def _watch_tests(self, name: str) -> None:
+        """Wraps the function `name` of `os`, which tests a file and raises no event."""
+        original = getattr(os, name)
+
+        @functools.wraps(original)
+        def watched(path: Any, *arguments: Any, **options: Any) -> Any:
+            if options.get("dir_fd") is None:
+                self._note_tested(path, name, sys._getframe(1))
+            return original(path, *arguments, **options)
+
+        for module in (os, posix):
+            setattr(module, name, watched)
+        abilities = os.supports_dir_fd, os.supports_fd, os.supports_follow_symlinks
+        for functions in (*abilities, os.supports_effective_ids):
+            functions.update([watched] if original in functions else [])
+
+    def _note_tested(self, argument: Any, test: str, caller: FrameType) -> None:
+        """A file that the user's own code or a less common package tests counts as read."""
+        while (module := str(caller.f_globals.get("__name__"))).startswith(_PATH_MODULES):
+            test, caller = caller.f_code.co_name, caller.f_back or sys._getframe()
+        package = module.partition(".")[0]
+        # A module that was pickled by value is not in `sys.modules`.
+        is_users = package in ("__main__", *self._readers) or package not in sys.modules
+        if package == "gridshift" or package in _COMPILED_READERS or not is_users:
+            return
+        if (path := _path_of(argument)) and not _is_looking_at_the_machine():
+            if not os.path.exists(path):
+                self._absent.add(path)
+            elif not os.path.isdir(path):
+                (self._timed if test in _TESTS_WITH_TIMES else self._unreported).add(path)
 
     def _is_data(self, name: str) -> bool:
         path, shared = Path(name), os.path.join(sys.prefix, "share")
@@ -238,10 +280,10 @@ def reading_only(
             "with gridshift.function(func, reads_elsewhere=True)."
         )
     if unlisted := [read for read in opened.take_read() if read not in listed]:
-        given = [place for place in listed if not place.startswith(LISTING)]
+        given = [place for place in listed if not place.startswith((LISTING, TIME))]
         places = {*given, *map(os.path.realpath, given), *map(glob.escape, given)}
         for read in unlisted:
-            path = read.removeprefix(LISTING)
+            path = read.removeprefix(LISTING).removeprefix(TIME)
             spellings = Path(path), Path(os.path.realpath(path))
             if not any(own.is_relative_to(place) for own in spellings for place in places):
                 what = "it, or its folder," if os.path.isfile(path) else "its folder"

@@ -109,13 +109,14 @@ def _dumps(
         adapter = functools.partial(opened_files.reading_only, **guard)
     steps = (
         _Call(packages.check, versions),
+        [_Call(*setting) for setting in preparation.standard_settings()],
         _Call(preparation.set_environment, environment or {}),
         (variables, opened),
         _Call(preparation.prepared, adapter, *settings, variables),
         *(_Call(generators.advance, *repeat) for repeat in repeats),
     )
     pickler = _Pickler(inner := io.BytesIO(), loads_arrays)
-    pickler.dump_by_value(_Call(operator.getitem, steps, 3))
+    pickler.dump_by_value(_Call(operator.getitem, steps, 4))
     outer = pickle.dumps((sys.version_info[:2], pickler.source_lines, inner.getvalue()))
     loaded = (name for name in packages.WITH_CONSTANTS if name in sys.modules)
     with_constants = [name for name in loaded if name.partition(".")[0] in imported]

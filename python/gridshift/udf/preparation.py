@@ -5,12 +5,16 @@ It is pickled by value, so it must import nothing of Gridshift. Journal 1101 has
 
 from __future__ import annotations
 
+import calendar
 import contextlib
+import decimal
 import functools
 import importlib
 import itertools
+import locale
 import os
 import sys
+import time
 import traceback
 import warnings
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
@@ -59,6 +63,24 @@ def filters_of(packages: Collection[str]) -> list[Any]:
     return filters if any(action == "error" for action, *_ in filters) else []
 
 
+def standard_settings() -> list[tuple[Any, ...]]:
+    """The calls that make this thread's settings of the standard library, with arguments."""
+    context = decimal.getcontext().copy()
+    context.clear_flags()
+    categories = locale.LC_COLLATE, locale.LC_MONETARY, locale.LC_NUMERIC, locale.LC_TIME
+    names = {category: locale.setlocale(category) for category in categories}
+    return [
+        (decimal.setcontext, context),
+        (_set_first_weekday, calendar.firstweekday()),
+        *((locale.setlocale, category, name) for category, name in names.items() if name != "C"),
+        (set_environment, {"TZ": os.environ["TZ"]} if "TZ" in os.environ else {}),
+    ]
+
+
+def _set_first_weekday(day: int) -> None:
+    calendar.setfirstweekday(day)
+
+
 def _set_options(module: str, values: Mapping[str, Any]) -> None:
     found, (holder, setter) = importlib.import_module(module), _OPTIONS[module]
     if setter:
@@ -82,6 +104,7 @@ def set_environment(variables: Mapping[str, str | None]) -> None:
             os.environ.pop(name, None)
         else:
             os.environ[name] = value
+    time.tzset()
 
 
 def prepared(

@@ -146,6 +146,16 @@ def try_on(pickled: str, block: Block) -> tuple[Any, ...]:
     return memory_bytes, results, error, stated, opened.take_read() if opened else [], draws
 
 
+def is_repeatable(pickled: str, block: Block) -> bool:
+    """False if two calls in a row give other results."""
+    adapter = _unpickler(pickled).load()
+    try:
+        first, second = ([np.asarray(own).tobytes() for own in adapter(*block)] for _ in range(2))
+    except Exception:  # It may need other values. A job then reports any error.
+        return True
+    return first == second
+
+
 def _holds_random_state(value: Any) -> bool:
     """It goes by names, since importing NumPy's generators would count as the function's memory."""
     kinds = {"BitGenerator", "Generator", "RandomState", "SeedSequence", "Random"}
