@@ -129,6 +129,16 @@ def test_it_is_finished_appended_to_and_deleted(cluster, home, history, suffix):
     assert not files(dest)
 
 
+@pytest.mark.parametrize("how", ["commit", "amend"])
+@pytest.mark.parametrize("history", ["finished", "appended"])
+def test_a_commit_that_copies_the_metadata_is_still_another_programs(home, history, how):
+    ours = next(repository(dest := home / f"{history}-v3.icechunk").ancestry(branch="main"))
+    session = repository(dest).writable_session("main")
+    zarr.open_array(session.store, path="t2m")[0] = -999
+    getattr(session, how)(ours.message, metadata=ours.metadata)
+    assert "/t2m" in str(gridshift("verify", dest, status=1))
+
+
 def test_a_repository_with_an_added_map_is_updated(cluster, home):
     with commit(dest := home / "updated-v3.icechunk") as store:
         mask = maxima(2000, 2000).compute()[0].drop_vars("time").rename("mask")

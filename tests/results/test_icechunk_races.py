@@ -197,10 +197,19 @@ def test_a_displaced_commit_that_was_collected_is_reported_and_not_listed(source
     gridshift("verify", dest)
 
 
-@pytest.mark.xfail(reason="the head that stands does not name its files", raises=AssertionError)
-def test_a_displaced_commit_outlasts_a_collection(source, dest):
-    collect_after_displacing(source, dest)
-    with contextlib.suppress(gs.GridshiftError):
-        append_day(source, dest, 2)
-    assert repository(dest).list_tags() == {"v1"}
-    assert read(dest, repository(dest).lookup_tag("v1")).title == "theirs"
+@needs_strace
+def test_a_commit_under_way_outlasts_a_kill_and_a_collection(new_cluster, source, dest):
+    old = (head := dest / "repo").read_bytes()
+    add_title(dest)
+    theirs = head.rename(dest.with_name("their head"))
+    head.write_bytes(old)  # Only the last rename of their commit is still to come.
+    with update_held_at(nodes := new_cluster(1), source, dest, "renameat2"):
+        with pytest.raises(icechunk.IcechunkError):
+            repository(dest).garbage_collect(datetime.datetime.now(datetime.UTC))
+        (aside,) = (dest / "__gridshift/staged").glob("*.earlier")
+        theirs.rename(aside)  # As if that rename had come just before the head was moved aside.
+        nodes.nodes[0].kill()
+    nodes.kill()
+    append_day(source, dest, 1)
+    assert (read(dest).title, read(dest).sizes["time"]) == ("theirs", 2)
+    gridshift("verify", dest)

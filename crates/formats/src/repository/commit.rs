@@ -32,6 +32,8 @@ pub(super) const MAX_ATTEMPTS: usize = 64;
 /// How long Icechunk's own package is given in a folder, from writing a snapshot to replacing the head. That
 /// takes it a few milliseconds.
 const OTHER_COMMIT_TIME: Duration = Duration::from_secs(2);
+/// The same for a commit that has been paused, which may still replace the head at any instant.
+const PAUSED_COMMIT_TIME: Duration = Duration::from_hours(1);
 /// How many entries of its log of operations the head holds. This is Icechunk's default.
 pub(super) const LOGGED_OPERATIONS: u16 = 1000;
 /// A copy of an old head is named by the milliseconds until the year 3000, so the newest sorts first.
@@ -114,11 +116,12 @@ impl Repository<'_> {
             self.files.write(&backup, tip.head.bytes.clone()),
         )?;
         let head = encode(FileTypeBin::RepoInfo, info.bytes());
-        let is_swapped = self.files.swap_head((&tip.head, head), claim, &[]).await?;
+        let is_contested = self.is_other_program_committing(tip, &id, PAUSED_COMMIT_TIME).boxed();
+        let is_swapped = self.files.swap_head((&tip.head, head), claim, &[], is_contested).await?;
         if !is_swapped {
             self.restore_displaced_heads(claim).boxed().await?;
         }
-        if Box::pin(self.is_other_program_committing(tip, &id)).await? {
+        if Box::pin(self.is_other_program_committing(tip, &id, OTHER_COMMIT_TIME)).await? {
             tokio::time::sleep(OTHER_COMMIT_TIME).await;
         } else if is_swapped && self.dest.location().as_path().is_none() {
             return Ok(Some(id));
@@ -138,11 +141,17 @@ impl Repository<'_> {
         Ok(Some(id))
     }
 
-    /// Whether another program has lately written a snapshot into this folder that the head does not list.
+    /// Whether another program has written a snapshot into this folder `within` this time before `ours`, or since,
+    /// that the head does not list.
     /// Icechunk's own package does so before it reads the head, which it then replaces without a condition
     /// (journal 1742).
-    async fn is_other_program_committing(self, tip: &Tip, ours: &SnapshotId) -> Result<bool> {
-        let mut recent = self.files.snapshots_since(ours.to_string(), OTHER_COMMIT_TIME).await?;
+    async fn is_other_program_committing(
+        self,
+        tip: &Tip,
+        ours: &SnapshotId,
+        within: Duration,
+    ) -> Result<bool> {
+        let mut recent = self.files.snapshots_since(ours.to_string(), within).await?;
         if !recent.is_empty() {
             let all: Vec<_> = self.interpret(HEAD, || tip.info.all_snapshots()?.collect())?;
             let listed: BTreeSet<_> = all.iter().map(|snapshot| snapshot.id.to_string()).collect();

@@ -151,7 +151,9 @@ impl Repository<'_> {
         })?;
         self.files.write(&format!("overwritten/{backup}"), tip.head.bytes.clone()).await?;
         let head = encode(FileTypeBin::RepoInfo, info.bytes());
-        if self.files.swap_head((&tip.head, head), claim, &[]).await? && !fits {
+        if self.files.swap_head((&tip.head, head), claim, &[], futures::future::ok(true)).await?
+            && !fits
+        {
             return Err(lost(&format!("is now on the branch {branch}")));
         }
         Ok(())

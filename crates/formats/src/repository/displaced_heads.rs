@@ -4,7 +4,7 @@
 use std::{collections::BTreeSet, mem::discriminant};
 
 use chrono::Utc;
-use futures::TryFutureExt;
+use futures::{TryFutureExt, future::ok};
 use gridshift_storage::{Claim, DisplacedHead, Result};
 use icechunk_format::{
     IcechunkResult, REPO_INFO_FILE_PATH as HEAD, SnapshotId,
@@ -261,7 +261,7 @@ impl Repository<'_> {
         let swap = |new, lost| {
             let outcome =
                 |is_done| if is_done { Restored::Done { lost } } else { Restored::NotYet };
-            self.files.swap_head((&head, new), claim, all).map_ok(outcome)
+            self.files.swap_head((&head, new), claim, all, ok(true)).map_ok(outcome)
         };
         // A late writer may have created the repository anew while its head was aside.
         let since = self.interpret(HEAD, || foreign_operations(&standing, &theirs))?;

@@ -6,7 +6,7 @@ use gridshift_storage::{Head, Result};
 use icechunk_format::{
     IcechunkResult, ManifestId, REPO_INFO_FILE_PATH as HEAD, SnapshotId,
     format_constants::FileTypeBin,
-    repo_info::RepoInfo,
+    repo_info::{RepoInfo, UpdateType},
     serializers::{deserialize_repo_info, deserialize_snapshot},
     snapshot::{ManifestFileInfo, Snapshot, SnapshotInfo, SnapshotProperties},
 };
@@ -72,6 +72,24 @@ impl Origin {
     }
 }
 
+/// The snapshots that the log of `head` shows another program to have committed, whatever metadata it gave them.
+///
+/// The entry before a commit names the copy of the head that the commit has made. Gridshift ends that name with the
+/// id of the new snapshot, and has done so since before it recorded that id in the [`Origin`].
+fn foreign_commits(head: &RepoInfo) -> IcechunkResult<BTreeSet<SnapshotId>> {
+    let log = head.latest_updates()?.collect::<IcechunkResult<Vec<_>>>()?;
+    let foreign = log.windows(2).filter_map(|pair| match &pair[0].0 {
+        UpdateType::NewCommitUpdate { new_snap_id: id, .. }
+            if !pair[1].2?.ends_with(&id.to_string()) =>
+        {
+            Some(id)
+        }
+        UpdateType::CommitAmendedUpdate { new_snap_id: id, .. } => Some(id),
+        _ => None,
+    });
+    Ok(foreign.cloned().collect())
+}
+
 /// What a snapshot holds.
 #[derive(Clone, Default)]
 pub(super) struct Tree {
@@ -126,7 +144,15 @@ impl Repository<'_> {
         let history: Vec<_> = self.interpret(HEAD, || {
             // The parents in a damaged head may form a cycle.
             let snapshots = info.all_snapshots()?.count();
-            info.ancestry(&info.resolve_branch(BRANCH)?)?.take(snapshots).collect()
+            let (history, foreign) =
+                (info.ancestry(&info.resolve_branch(BRANCH)?)?, foreign_commits(&info)?);
+            let without_copied_origin = |mut snapshot: SnapshotInfo| {
+                if foreign.contains(&snapshot.id) {
+                    snapshot.metadata.remove(ORIGIN_KEY);
+                }
+                snapshot
+            };
+            history.take(snapshots).map(|snapshot| snapshot.map(without_copied_origin)).collect()
         })?;
         let tree = self.tree(&history[0].id).await?;
         Ok(Some(Tip { head, info, history, tree }))

@@ -12,6 +12,7 @@
 use std::io;
 
 use bytes::Bytes;
+use futures::future::ok;
 use object_store::{PutMode, RenameOptions, RenameTargetMode, UpdateVersion, path::Path};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -132,11 +133,15 @@ impl RepositoryFiles<'_> {
     /// Replaces the head by `new` if it still is `old`, and no head is displaced but those that the caller
     /// has `seen`. False unless this call is known to have. With a `claim`, it fails if another job has begun
     /// in DEST since, or a deletion.
+    ///
+    /// On a file system it asks last whether the head `is_contested` by another program, and then moves it aside
+    /// first. If it is killed there, no head stands by which a garbage collection could remove that program's files.
     pub async fn swap_head(
         self,
         (old, new): (&Head, Bytes),
         claim: Option<Claim>,
         seen: &[DisplacedHead],
+        is_contested: impl Future<Output = Result<bool>>,
     ) -> Result<bool> {
         let (client, head) = (&self.0.client, Path::from(HEAD));
         if !client.is_file_system() {
@@ -149,13 +154,20 @@ impl RepositoryFiles<'_> {
             let displaced = self.revoke(|key| *key != staged, old.max_bytes).await?;
             self.check_is_latest(claim).await?;
             let is_seen = |head: &DisplacedHead| seen.iter().any(|own| own.key == head.key);
-            let (from, expected) = (staged.to_string(), old.bytes.clone());
+            if !displaced.iter().all(is_seen) || !self.stands(old).await? {
+                return Ok(false);
+            }
+            let (from, expected, may_exchange) =
+                (staged.to_string(), old.bytes.clone(), !is_contested.await?);
             let replace = move |root: io::Result<OpenRoot>| {
-                root?.replace_if_holding((&from, &format!("{from}{ASIDE}")), HEAD, &expected)
+                root?.replace_if_holding(
+                    (&from, &format!("{from}{ASIDE}")),
+                    HEAD,
+                    &expected,
+                    may_exchange,
+                )
             };
-            Ok(displaced.iter().all(is_seen)
-                && self.stands(old).await?
-                && client.in_folder("publish", replace).await? == Some(true))
+            Ok(client.in_folder("publish", replace).await? == Some(true))
         };
         let swapped = Box::pin(swap).await;
         if matches!(swapped, Ok(true)) {
@@ -175,7 +187,7 @@ impl RepositoryFiles<'_> {
     /// the `same` head in other bytes for that.
     pub async fn revoke_swaps(self, old: &Head, same: Bytes, claim: Claim) -> Result<bool> {
         if !self.0.client.is_file_system() {
-            return self.swap_head((old, same), Some(claim), &[]).await;
+            return self.swap_head((old, same), Some(claim), &[], ok(false)).await;
         }
         let displaced = self.revoke(|_| true, old.max_bytes).await?;
         self.sync_head().await?;

@@ -137,13 +137,14 @@ impl OpenRoot {
     /// Durably puts the file `from` in the place of `to`, which has just been seen to hold `expected`. If another
     /// program has replaced `to` since, its file is put back. False then, and if either file is gone.
     ///
-    /// No unexpected file is removed: it is left at `from`. A file system that cannot exchange two
-    /// files leaves it at `aside`, and has no file at `to` for a moment.
+    /// No unexpected file is removed: it is left at `from`. Unless it `may_exchange` the two and the
+    /// file system can, it is left at `aside`, and there is no file at `to` for a moment.
     pub fn replace_if_holding(
         &self,
         (from, aside): (&str, &str),
         to: &str,
         expected: &[u8],
+        may_exchange: bool,
     ) -> io::Result<bool> {
         let holds_expected = |file: &PathHandle| {
             let mut bytes = Vec::new();
@@ -152,7 +153,7 @@ impl OpenRoot {
         };
         let replace = || {
             let (source, aside, target) = (self.find(from)?, self.find(aside)?, self.find(to)?);
-            if source.exchange_with(&target)? {
+            if may_exchange && source.exchange_with(&target)? {
                 let is_replaced = holds_expected(&source);
                 if !is_replaced {
                     source.exchange_with(&target)?;
@@ -249,9 +250,12 @@ fn a_file_that_another_program_has_just_replaced_is_put_back() -> io::Result<()>
     for (standing, is_replaced, left) in [("theirs", false, "theirs"), ("old", true, "ours")] {
         std::fs::write(&head, standing)?;
         std::fs::write(folder.path().join("staged"), "ours")?;
-        assert_eq!(root.replace_if_holding(("staged", "aside"), "head", b"old")?, is_replaced);
+        assert_eq!(
+            root.replace_if_holding(("staged", "aside"), "head", b"old", true)?,
+            is_replaced
+        );
         assert_eq!(std::fs::read_to_string(&head)?, left);
     }
-    assert!(!root.replace_if_holding(("revoked", "aside"), "head", b"ours")?);
+    assert!(!root.replace_if_holding(("revoked", "aside"), "head", b"ours", true)?);
     Ok(())
 }
