@@ -2,6 +2,7 @@
 
 import contextlib
 import tempfile
+import threading
 import time
 from email.utils import formatdate
 from pathlib import Path
@@ -179,7 +180,29 @@ def test_an_object_at_rest_on_a_late_web_server_is_not_read_again(new_cluster, t
     assert not cluster.events("recent_inputs_checked")
 
 
-@pytest.mark.xfail(reason="nothing shows the clock of a file server", raises=AssertionError)
-def test_a_chunk_that_a_late_file_server_has_just_stamped(new_cluster, tmp_path):
-    cluster = new_cluster(1, "--cache=1GiB", "--settle-time=1h")
-    assert [*means_after_two_edits_under_one_stamp(cluster, tmp_path, DAY, 0)] == [2, 3]
+def test_a_chunk_that_a_late_clock_has_just_stamped(new_cluster, tmp_path):
+    """The server's `Date` is right. Its chunk is edited just after it has first been read."""
+
+    def edit(value):
+        chunk.write_bytes(np.float32(value).tobytes())
+        stamps.append(time.monotonic())
+
+    def by_late_clock(request):
+        with lock:
+            is_chunk = request.path.endswith(str(chunk.relative_to(tmp_path)))
+            if is_chunk and not stamps:  # It was written at the start of a second, just now.
+                edit(2)
+            status, headers, body = files_in(tmp_path)(request)
+            stamp = start + (int(stamps[-1] - stamps[0]) if is_chunk else 0)
+            if is_chunk and request.command == "GET" and len(stamps) == 1:
+                edit(3)
+        headers.pop("ETag", None)
+        return status, headers | {"Last-Modified": formatdate(stamp, usegmt=True)}, body
+
+    cluster = new_cluster(1, "--cache=1GiB", "--local-cache=16MiB")
+    chunk = chunk_path(source := one_value(tmp_path / "in"), 0)
+    zarr.consolidate_metadata(source)
+    start, stamps, lock = int(time.time()) - DAY, [], threading.Lock()
+    with WebServer(by_late_clock) as server:
+        means = [mean(cluster, f"{server.origin}/in", tmp_path / name) for name in "ab"]
+    assert means[-1] == 3

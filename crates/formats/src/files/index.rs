@@ -16,7 +16,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future::OptionFuture, stream};
 use gridshift_storage::{
     ByteSpan, ObjectReader, RecentSince, Sha256, Version, panics, time_to_next_stamp,
 };
@@ -107,8 +107,12 @@ pub(crate) async fn index_files<I: Indexer>(
     {
         shards[xxh3_64(key.as_bytes()) as usize % SHARDS].push((at, key.clone(), version));
     }
-    // On a file server, a file's version stands for its contents only a tick after it was listed.
-    let wait = if margin.is_zero() { Duration::ZERO } else { time_to_next_stamp() };
+    // On a file or web server, a file's version stands for its contents only a tick after it was listed.
+    let wait = if margin.is_zero() && objects.address("").can_list() {
+        Duration::ZERO
+    } else {
+        time_to_next_stamp()
+    };
     let round = Arc::new(Round { first_read: Instant::now() + wait, ..round });
     let index = |(number, files): (usize, Vec<Listed>)| {
         let (settled, indexer) = (settled.clone(), indexer.clone());
@@ -188,8 +192,11 @@ async fn index_shard<I: Indexer>(
         let cached = own.as_ref().and_then(|own| own.get(&key)).filter(|index| is_current(index));
         let mut file = cached.and_then(|index| indexer.load(&objects, &key, index));
         if file.is_none() {
-            if !objects.are_remote() {
-                std::thread::sleep(round.first_read.saturating_duration_since(Instant::now()));
+            let wait = round.first_read.saturating_duration_since(Instant::now());
+            if objects.are_remote() {
+                OptionFuture::from((!wait.is_zero()).then(|| tokio::time::sleep(wait))).await;
+            } else {
+                std::thread::sleep(wait);
                 // Opening a settled file writes it back, so that a later edit gets a new timestamp.
                 settled.get(&key, ByteSpan::Range(0..0)).await.ok();
             }

@@ -124,6 +124,9 @@ impl RemoteReader {
         let version = tagged.unwrap_or_else(|| {
             Version::of(format!("{} {}", object.size, object.last_modified).as_bytes())
         });
+        if second != 0 && !self.location.can_list() {
+            super::stamp_tick::note_whole_seconds(version, 1);
+        }
         if self.recent_since.includes_time(end_ns) { version.recent() } else { version }
     }
 

@@ -105,10 +105,10 @@ impl FileReader {
     /// A file's version, without its contents. The device number is left out, because a shared file
     /// system has a different one on each machine.
     fn version(&self, key: &str, file: &Stamp) -> io::Result<Version> {
-        stamp_tick::note_stamp(file);
         let pairs = [[file.len as i64, file.inode as i64], file.modified, file.changed];
         let version =
             Version::of(pairs.map(|pair| pair.map(i64::to_le_bytes)).as_flattened().as_flattened());
+        stamp_tick::note_stamp(file, version);
         let is_recent = self.recent_since.includes(file)
             || self.recent_since.includes_time(i64::MAX)
                 && self.unsettled.hold(file, || Ok(self.open(key)?.0))?;
