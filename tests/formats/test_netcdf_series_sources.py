@@ -385,10 +385,34 @@ def test_joined_members_keep_the_recipe_that_0_7_0_gave_them(tmp_path):
     assert "200a4bbd9b71f968c0fa113d24f288e6" in found["recipes"]
 
 
-@pytest.mark.xfail(strict=True, reason="a file records what it read, and not what it lacked")
-def test_no_year_is_added_beside_a_winter_that_the_source_has_since_completed(store, add):
-    def winters(data, year):
-        return store("in.zarr", data, time=73).resample(time="QS-DEC").mean().sel(time=year)
+OPEN_ENDED = {
+    "winter": lambda t2m, year: t2m.resample(time="QS-DEC").mean().sel(time=year),
+    "window": lambda t2m, year: t2m.rolling(time=5, center=True).mean().sel(time=year),
+    "lead": lambda t2m, year: t2m.shift(time=-1).sel(time=year),
+}
 
-    add(winters(YEARS.sel(time="2019"), "2019"))
-    assert not add(winters(YEARS, "2020"))
+
+@pytest.mark.parametrize("request_", OPEN_ENDED.values(), ids=OPEN_ENDED)
+def test_no_year_is_added_beside_one_that_the_source_had_cut_short(store, add, request_):
+    assert add(request_(store("in.zarr", YEARS.sel(time="2019"), time=73), "2019"))
+    t2m = store("in.zarr", YEARS, time=73)
+    assert not add(request_(t2m, "2020"))
+    assert add(request_(t2m, slice("2019", "2020")), mode="w")
+    assert add(request_(t2m, "2021"))
+
+
+@pytest.mark.parametrize(("days", "is_taken"), [(350, False), (365, True)])
+def test_a_year_is_added_only_beside_a_whole_last_month(store, add, days, is_taken):
+    def months(data, year):
+        return store("in.zarr", data, time=73).sel(time=year).resample(time="MS").mean()
+
+    assert add(months(YEARS.isel(time=slice(days)), "2019"))
+    assert add(months(YEARS, "2020")) == is_taken
+
+
+def test_no_year_is_added_before_one_whose_first_window_was_cut_short(store, add):
+    def means(data, year):
+        return store("in.zarr", data, time=73).rolling(time=5).mean().sel(time=year)
+
+    assert add(means(YEARS.sel(time="2020"), "2020"))
+    assert not add(means(YEARS, "2019"))

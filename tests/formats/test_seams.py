@@ -245,8 +245,37 @@ def test_a_source_notices_a_missing_file_among_times_that_are_no_dates(tmp_path,
     assert total(gridshift.source(files, time_gaps="allow")) == 10
 
 
-@pytest.mark.xfail(strict=True, reason="only a dimension with dates, or called time, has seams")
 def test_yearly_statistics_hide_no_missing_file(tmp_path):
-    years = opened(save(tmp_path, [part for _, part in ONES.groupby("time.year")]))
+    files = opened(save(tmp_path, [part for _, part in ONES.groupby("time.year")]))
+    years = [own.groupby("time.year").sum() for own in files]
+    assert total(gridshift.concat(years, "year")) == 1095
     with is_refused():
-        total(gridshift.concat([own.groupby("time.year").sum() for own in years[::2]], "year"))
+        total(gridshift.concat(years[::2], "year"))
+    assert total(gridshift.concat(years[::2], "year", time_gaps="allow")) == 729
+
+
+@pytest.mark.parametrize("how", ["source", "concat"])
+def test_stored_yearly_statistics_hide_no_missing_file(tmp_path, how):
+    join = {"source": gridshift.source, "concat": lambda of: gridshift.concat(opened(of), "year")}
+    years = ONES.isel(time=slice(6)).rename(time="year").assign_coords(year=range(2001, 2007))
+    files = save(tmp_path, [years.isel(year=[at]) for at in range(6)])
+    assert total(join[how](files)) == 6
+    with is_refused():
+        total(join[how](files[:2] + files[3:]))
+
+
+@pytest.mark.parametrize("how", JOINS)
+@pytest.mark.parametrize("freq", ["D", "MS"])
+def test_bounds_show_that_every_second_file_is_missing(tmp_path, how, freq):
+    def step(at):
+        time = ("time", edges[[at]], {"bounds": "bounds"}, {"units": "days since 2000-01-01"})
+        bounds = ("time", "side"), [edges[at : at + 2]]
+        return ONES.isel(time=[0]).assign_coords(time=time).assign(bounds=bounds)
+
+    edges = xr.date_range("2001", periods=9, freq=freq)
+    join, files = JOINS[how], save(tmp_path, [*map(step, range(8))])
+    assert total(join(files)) == 8
+    for some in (files[::2], files[:3:2]):
+        with is_refused():
+            total(join(some))
+    assert total(join(files[::2], time_gaps="allow")) == 4

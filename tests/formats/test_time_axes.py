@@ -148,14 +148,3 @@ def test_an_absolute_time_axis_has_the_days_that_cdo_sees(tmp_path, cluster, cal
     assert list(t2m["time"].dt.strftime("%FT%H:%M:%S")) == cdo("showtimestamp", path).split()
     daily = t2m.resample(time="D").max().compute(cluster=cluster.location)
     np.testing.assert_allclose(daily.values.ravel(), cdo_values("-daymax", path), rtol=1e-6)
-
-
-@pytest.mark.xfail(reason="the step is taken from the times alone", raises=pytest.fail.Exception)
-def test_bounds_show_that_every_second_file_is_missing(tmp_path):
-    edges = xr.date_range("2001", periods=12)
-    for day in range(0, 12, 2):
-        time = ("time", edges[[day]], {"bounds": "bounds"}, {"units": "days since 2000-01-01"})
-        variables = {"rain": ("time", [1.0]), "bounds": (("time", "side"), [edges[day : day + 2]])}
-        xr.Dataset(variables, {"time": time}).to_netcdf(tmp_path / f"{day:02}.nc")
-    with pytest.raises(gridshift.RequestRefused, match=r"time.gaps"):
-        gridshift.source(tmp_path).rain.sum().compute()

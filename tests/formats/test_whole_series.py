@@ -258,7 +258,6 @@ def test_equal_copies_may_exceed_what_one_plan_compares(tmp_path, cluster):
     cluster.run(tmp_path / "in", tmp_path / "out", "--var=land", "--var=t", "--isel=time=0:1")
 
 
-@pytest.mark.xfail(strict=True, reason="the steps of GRIB are checked only for a single forecast")
 def test_a_step_that_every_forecast_lacks_is_noticed(tmp_path, cluster):
     (folder := tmp_path / "in").mkdir()
     for day in (1, 2):
@@ -266,3 +265,4 @@ def test_a_step_that_every_forecast_lacks_is_noticed(tmp_path, cluster):
             field = message(FIELD, dataDate=20200100 + day, step=step)
             (folder / f"{day}_{step}.grib").write_bytes(field)
     cluster.run(folder, tmp_path / "out", "--reduce=sum", "--over=step", status=2)
+    cluster.run(folder, tmp_path / "out", "--reduce=sum", "--over=time")

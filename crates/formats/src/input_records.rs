@@ -10,7 +10,7 @@ use std::{
 };
 
 use gridshift_grid::{Dataset, Times, keyword_enum};
-use gridshift_plan::{LogicalPlan, PhysicalPlan, operator::Selector};
+use gridshift_plan::{LogicalPlan, PhysicalPlan, for_all_periods, operator::Selector};
 use gridshift_storage::StoreProvider;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -46,6 +46,47 @@ pub struct InputRecord {
     steps: Vec<(i64, u64)>,
     versions: u64,
     values: Option<u64>,
+    /// Set if the steps reach an end of the source, which may have cut a season or a window short.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    open_ends: Option<OpenEnds>,
+}
+
+/// A period of a result that has read the first or the last step that its source had.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct OpenEnds {
+    dim: String,
+    period: Selector,
+    has_first: bool,
+    has_last: bool,
+}
+
+impl OpenEnds {
+    /// Whether the variable `name` has gained a step beside these `runs`, which `request` would read for the period.
+    fn were_cut_short(
+        &self,
+        dataset: &Dataset,
+        request: &LogicalPlan,
+        name: &str,
+        runs: &[Range<u64>],
+    ) -> bool {
+        let count = dates_of(dataset, name).map_or(1, Times::count);
+        let before =
+            runs.first().filter(|_| self.has_first).and_then(|run| run.start.checked_sub(1));
+        let after = runs.last().map(|run| run.end).filter(|&step| self.has_last && step < count);
+        let is_gained =
+            |run: &Range<u64>| before.iter().chain(&after).any(|step| run.contains(step));
+        let reads = || {
+            let all = for_all_periods(dataset, request, &self.dim).ok()?;
+            let has_period = |&output: &usize| {
+                let period = all.selecting(&[output], &self.dim, &self.period);
+                period.is_ok_and(|own| PhysicalPlan::new(dataset, &own).is_ok())
+            };
+            (0..all.output_count()).find(has_period)?;
+            Some(reads_of(dataset, &plan_of_period(dataset, &all, &self.dim, &self.period).ok()?))
+        };
+        let reads = before.or(after).and_then(|_| reads()).unwrap_or_default();
+        reads.iter().any(|((own, _), runs)| own == name && runs.iter().any(is_gained))
+    }
 }
 
 /// The runs of steps that one stage reads, and the variable and the cells that it reads them of.
@@ -85,13 +126,19 @@ pub fn record_inputs(
         let values = hashes.of(Hashed::Values, &with_values)?;
         found.insert((name, cells), (versions, values, with_values));
     }
-    let records_of = |((name, cells), runs): &StageRead| {
+    let records_of = |((name, cells), runs): &StageRead, period: Option<&Selector>| {
         let (versions, values, with_values) = &found[&(name, cells)];
         let (hashed, listed): (Vec<_>, Vec<_>) =
             runs.iter().cloned().flatten().partition(|step| with_values.contains(step));
         let both = [(runs_of(listed), false), (runs_of(hashed), true)];
         let dated = |run: &Range<u64>| {
             (seconds_of(dates_of(dataset, name), run.start), run.end - run.start)
+        };
+        let open_ends = |runs: &[Range<u64>]| {
+            let count = dates_of(dataset, name)?.count();
+            let (has_first, has_last) = (runs.first()?.start == 0, runs.last()?.end == count);
+            let period = period.filter(|_| has_first || has_last)?.clone();
+            Some(OpenEnds { dim: dim.into(), period, has_first, has_last })
         };
         let records =
             both.into_iter().filter(|(runs, _)| !runs.is_empty()).map(|(runs, has_values)| {
@@ -101,17 +148,23 @@ pub fn record_inputs(
                     steps: runs.iter().map(dated).collect(),
                     versions: sum(versions, &runs),
                     values: has_values.then(|| sum(values, &runs)),
+                    open_ends: open_ends(&runs),
                 }
             });
         records.collect::<Vec<_>>()
     };
-    Ok(reads.iter().map(|own| own.iter().flat_map(records_of).collect()).collect())
+    let of_period = |(at, own): (usize, &Vec<_>)| {
+        own.iter().flat_map(|read| records_of(read, periods.get(at))).collect()
+    };
+    Ok(reads.iter().enumerate().map(of_period).collect())
 }
 
-/// The numbers of the `records` whose data the source is not shown to have any more. Blocks while it reads.
+/// The numbers of the `records` whose data the source is not shown to have any more, or whose periods `request`
+/// would now compute from more steps. Blocks while it reads.
 pub fn changed_inputs(
     stores: &dyn StoreProvider,
     catalog: &dyn Catalog,
+    request: &LogicalPlan,
     records: &[InputRecord],
 ) -> Result<BTreeSet<usize>> {
     let (dataset, mut steps_by_time) = (catalog.dataset(), HashMap::new());
@@ -126,7 +179,11 @@ pub fn changed_inputs(
             (len <= count - first).then(|| first..first + len)
         };
         let runs: Option<Vec<_>> = record.steps.iter().map(run).collect();
-        match runs.filter(|_| record.cells.fit(dataset, &record.variable)) {
+        let is_whole = |runs: &Vec<_>| {
+            let ends = record.open_ends.as_ref();
+            !ends.is_some_and(|ends| ends.were_cut_short(dataset, request, &record.variable, runs))
+        };
+        match runs.filter(|_| record.cells.fit(dataset, &record.variable)).filter(is_whole) {
             Some(runs) => {
                 open.push((number, ((record.variable.clone(), record.cells.clone()), runs)));
             }

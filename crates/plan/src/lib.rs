@@ -51,7 +51,7 @@ pub use bound::{
     OutputLabels,
     graph::AxisRole,
     output_labels, pinned_coordinates, pins_coordinates,
-    recipe::recipes,
+    recipe::{for_all_periods, recipes},
     scan::{SCALAR_AXIS, is_scalar},
     write::ResultArray,
 };

@@ -1,8 +1,8 @@
 """Whether steps are missing at the seams of a concatenation along time (journal 3840).
 
-Labels that are evenly spaced show that none is. Otherwise the dates of the parts' files decide,
-since a selection or a `preprocess` may have thinned the labels or dropped them. The engine compares
-those dates by the rules for the files of one source.
+Labels that are evenly spaced show that none is, unless their bounds leave room between them.
+Otherwise the dates of the parts' files decide, since a selection or a `preprocess` may have thinned
+the labels or dropped them. The engine compares those dates by the rules for one source's files.
 """
 
 from __future__ import annotations
@@ -19,6 +19,7 @@ import xarray as xr
 
 from gridshift import engine
 from gridshift.api.alignment import templates_of
+from gridshift.api.cell_bounds import known_to
 from gridshift.api.dataset import Dataset, Lazy
 from gridshift.api.logical_plan import Node, Opened, with_all_inputs
 from gridshift.api.time_axis import as_numbers, has_dates
@@ -63,7 +64,8 @@ class Seams:
         ]
         index = joined[dim] if dim in joined.coords else None
         self._has_dates = index is not None and has_dates(index)
-        self._is_time = self._has_dates or dim.lower() == "time"
+        is_by_year = dim.lower() == "year" and not self._is_new_dim
+        self._is_time = self._has_dates or dim.lower() == "time" or is_by_year
         # Dates beside other labels, such as those of stations, are no series.
         may_be_auxiliary = index is None or index.dtype.kind == "m" or self._is_time
         dated = [own for own in joined.coords.values() if own.dims == (dim,) and has_dates(own)]
@@ -77,7 +79,8 @@ class Seams:
         """
         if time_gaps not in (None, *TIME_GAPS):
             raise RequestRefused(f'time_gaps is "error", "recurring" or "allow", not {time_gaps!r}')
-        if time_gaps == "allow" or self._is_even():
+        step = None if time_gaps == "allow" else self._even_step()
+        if time_gaps == "allow" or (step and step < _MAX_STEP_RATIO * (self._cell or step)):
             return []
         series = self._series_of_each_part()
         files = {file for own in series for each in own for file in each}
@@ -90,6 +93,8 @@ class Seams:
             return []
         with ThreadPoolExecutor(_CONCURRENT_OPENS) as threads:
             dates = dict(zip(scans, threads.map(self._dates_in, scans.values()), strict=True))
+        if step and any(own is None or own.size > 1 for own in dates.values()):
+            return []
         of_files = self._dates_of_files(series, dates)
         if not (of_files or self._is_time):
             return []
@@ -106,12 +111,27 @@ class Seams:
             return [*self._gaps_among(self._dates_of_labels(series), True, trusts_selections)]
         return gaps
 
-    def _is_even(self) -> bool:
+    @functools.cached_property
+    def _cell(self) -> int | None:
+        """The most microseconds that a part stands for, if each has one date with bounds."""
+        if not self._has_dates or self._ends[-1] != len(self._parts):
+            return None
+        lengths = []
+        for part in self._parts:
+            bounds = known_to(part, [self._dim] if self._dim in part.coords else []).get(self._dim)
+            if bounds is None or bounds.are_numbers:
+                return None
+            lengths.append(_microseconds(np.ptp(bounds.pairs[0])))
+        return max(lengths)
+
+    def _even_step(self) -> int | None:
+        """The microseconds between the labels, if those are evenly spaced dates."""
         labels = self._labels
         if labels is None or labels.size < 3 or not has_dates(labels) or labels.isnull().any():
-            return False
-        steps = np.diff(np.sort(as_numbers(labels.variable, labels.values[0])))
-        return bool(steps.max() < _MAX_STEP_RATIO * steps.min())
+            return None
+        steps = np.diff(np.sort(labels.values))
+        shortest, longest = _microseconds(steps.min()), _microseconds(steps.max())
+        return longest if longest < _MAX_STEP_RATIO * shortest else None
 
     def _may_be_time(self, files: set[Opened]) -> bool:
         """Whether the labels are dates, or the parts have reduced a dimension of this name."""
@@ -217,7 +237,8 @@ class Seams:
     def _gaps_among(self, files: Sequence[_Dates], may_recur: bool, trusts_selections: bool) -> Any:
         def selections(part: int) -> list[Any]:
             nodes = with_all_inputs(self._nodes[part] if trusts_selections else ())
-            along = (own for own in nodes if own.op == "select" and own.fields["dim"] == self._dim)
+            dim = "time" if self._dim.lower() == "year" else self._dim
+            along = (own for own in nodes if own.op == "select" and own.fields["dim"] == dim)
             return [
                 own.fields["by"] for own in along if own.fields["by"].keys() & {"label", "between"}
             ]
@@ -228,6 +249,7 @@ class Seams:
             for own in files
         ]
         asked = {"files": described, "calendar": _calendar(files[0].labels), "may_recur": may_recur}
+        asked["cell_microseconds"] = self._cell
         return engine.call("find-gaps", plan=json.dumps(asked))["gaps"]
 
 
@@ -250,6 +272,10 @@ def _refusal(dim: str, gap: Any) -> RequestRefused:
         f"  Add the missing files, or {_ADVICE}.\n  For an archive that holds the same "
         'part of every year or day, pass time_gaps="recurring".'
     )
+
+
+def _microseconds(duration: Any) -> int:
+    return int(np.timedelta64(duration, "us").astype(int))
 
 
 def _overlap(files: Sequence[_Dates]) -> bool:

@@ -356,7 +356,7 @@ class NetCdfExport:
             problem = (
                 "may have been computed from other data, or with other values of a baseline or a "
                 f"mask, such as {file.name}: what it read of {variable} has since been changed, "
-                "written again or removed"
+                "written again or removed, or has gained steps that its periods lack"
             )
         else:
             problem = f"do not record what they were computed from, such as {file.name}"

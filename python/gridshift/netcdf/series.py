@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import datetime
 import hashlib
 import json
 import tempfile
@@ -81,12 +82,13 @@ def records_of(
     """For each of the `parts` of the result of `plan`, what it depends on in `source` as of now."""
 
     def period(part: xr.Dataset) -> dict[str, list[str]]:
-        dates = labels.dates_of(part)
-        ends = dates.min(), dates.max()
-        return {"between": [f"{end.year:04}-{end.month:02}-{end.day:02}" for end in ends]}
+        dates, rounding = labels.dates_of(part), datetime.timedelta(seconds=1)
+        ends = dates.min() - rounding, dates.max() + rounding
+        return {"between": [end.isoformat(timespec="seconds") for end in ends]}
 
-    dim = str(labels.time_dim(next(iter(parts.values()))))
-    periods = [*map(period, parts.values())] if len(parts) > 1 else []
+    first = next(iter(parts.values()))
+    dim = str(labels.time_dim(first))
+    periods = [] if labels.dates_of(first) is None else [*map(period, parts.values())]
     found = _ask(source, plan, {"record": {"dim": dim, "periods": periods, "values": values}})
     return dict(zip(parts, found["records"], strict=True))
 
@@ -94,7 +96,10 @@ def records_of(
 def changed_records(
     source: str, plan: str, origins: Mapping[Path, Origin]
 ) -> list[tuple[Path, Record]]:
-    """The records of these files whose data `source` is not shown to have any more."""
+    """The records of these files whose data `source` is not shown to have any more.
+
+    So are those whose first or last period `plan` would now compute from more steps.
+    """
     each = [(file, record) for file, origin in origins.items() for record in origin.records or ()]
     if not each:
         return []

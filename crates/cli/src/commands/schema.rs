@@ -66,7 +66,7 @@ impl SchemaCommand {
                     json!({ "records": record_inputs(&OsStores, &*catalog, &request, (&dim, &periods), values)? })
                 }
                 InputQuestion::Compare(records) => {
-                    json!({ "changed": changed_inputs(&OsStores, &*catalog, &records)? })
+                    json!({ "changed": changed_inputs(&OsStores, &*catalog, &request, &records)? })
                 }
             })
         });

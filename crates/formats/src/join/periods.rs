@@ -223,6 +223,19 @@ impl Periods<'_> {
         numbered.flat_map(|(set, parts)| parts.iter().map(move |&part| (part, set))).collect()
     }
 
+    /// The longest time that the first step of a file stands for, if all have bounds.
+    pub fn longest_cell(&self) -> Option<i128> {
+        let longer = |longest: i128, part: usize| {
+            self.joined.parts[part]
+                .file
+                .coordinate(self.time.coordinate)?
+                .times()
+                .filter(|own| own.count() > 0)?;
+            self.period((part, 0)).map(|[start, end]| longest.max(end - start))
+        };
+        (0..self.joined.parts.len()).try_fold(0, longer)
+    }
+
     /// Whether the file of `step` says what time it stands for.
     fn is_told_apart(&self, step: Step) -> bool {
         self.period(step).is_some() || self.method(step.0).is_some_and(|method| method == "point")

@@ -95,7 +95,7 @@ impl<'a> Joined<'a> {
     }
 
     /// The steps that are missing between two files, given the joined variable's `coordinates`. Beside
-    /// dates, a forecast's lead times and numbers that are called time have steps.
+    /// dates, a forecast's lead times and numbers that are called time or year have steps.
     pub(super) fn file_gaps(
         &self,
         coordinates: &BTreeMap<&str, Arc<FileCoordinate>>,
@@ -125,20 +125,21 @@ impl<'a> Joined<'a> {
         let dates = self.parts.iter().filter_map(|part| part.file.coordinate(time.coordinate));
         let rounding = dates.map(|dates| dates.most_rounding_nanos()).max().unwrap_or(0);
         let starts: Vec<_> = files.keys().copied().collect();
-        times.file_gaps(time.dim, &starts, (rounding, may_recur), |index| {
+        let cell = time.is_time.then(|| Periods { joined: self, time }.longest_cell()).flatten();
+        times.file_gaps(time.dim, &starts, (rounding, cell, may_recur), |index| {
             let [earlier, later] = files[&index].map(|part| &self.parts[part].file.address);
             format!("where {earlier} ends and {later} begins")
         })
     }
 }
 
-/// The `labels` of `dim` as times since the year 1, if they ascend, and are durations or are called time.
+/// The `labels` of `dim` as times since the year 1, if they ascend, and are durations or are called time or year.
 fn undated_times(dim: &str, labels: &FileCoordinate) -> Option<Times> {
     let attributes = &labels.coordinate.attributes;
     let units = if has_duration_units(attributes) {
         attributes["units"].as_str()?
     } else {
-        dim.eq_ignore_ascii_case("time").then_some("seconds")?
+        ["time", "year"].iter().any(|name| dim.eq_ignore_ascii_case(name)).then_some("seconds")?
     };
     let numbers = match &labels.labels()? {
         Labels::Floats { values, .. } => values.clone(),

@@ -76,9 +76,12 @@ impl VirtualCatalog {
         for (dim, labels) in &dataset.labels {
             let Labels::Times(times) = labels else { continue };
             let gaps: Arc<[_]> = times
-                .file_gaps(dim, &(1..times.count()).collect::<Vec<_>>(), (0, may_recur), |_| {
-                    format!("in the files of {}", self.location)
-                })
+                .file_gaps(
+                    dim,
+                    &(1..times.count()).collect::<Vec<_>>(),
+                    (0, None, may_recur),
+                    |_| format!("in the files of {}", self.location),
+                )
                 .into();
             let along = dataset
                 .variables
@@ -86,7 +89,7 @@ impl VirtualCatalog {
                 .filter(|(_, variable)| !gaps.is_empty() && variable.dims.contains(dim));
             dataset.file_gaps.extend(along.map(|(name, _)| (name.clone(), Arc::clone(&gaps))));
         }
-        // The files of a single forecast differ in its step, which counts hours.
+        // The files of a forecast differ in its step, which counts hours.
         let Some(Labels::Floats { values: hours, .. }) = dataset.labels.get("step") else { return };
         let Ok(steps) =
             Times::decode(RawTimes::Floats(hours.clone()), "hours since 0001-01-01", "noleap")
@@ -97,12 +100,13 @@ impl VirtualCatalog {
             format!("before hour {} in the files of {}", hours[at as usize], self.location)
         };
         let gaps: Arc<[_]> = steps
-            .file_gaps("step", &(1..steps.count()).collect::<Vec<_>>(), (0, may_recur), place)
+            .file_gaps("step", &(1..steps.count()).collect::<Vec<_>>(), (0, None, may_recur), place)
             .into();
         for (name, variable) in &dataset.variables {
-            let has = |dim| variable.dims.iter().any(|own| own == dim);
-            if !gaps.is_empty() && has("step") && !has("time") {
-                dataset.file_gaps.insert(name.clone(), Arc::clone(&gaps));
+            if !gaps.is_empty() && variable.dims.iter().any(|dim| dim == "step") {
+                let known = dataset.file_gaps.entry(name.clone());
+                let join = |own: &mut Arc<[_]>| *own = [&own[..], &gaps].concat().into();
+                known.and_modify(join).or_insert_with(|| Arc::clone(&gaps));
             }
         }
     }

@@ -66,11 +66,13 @@ impl Times {
     /// The gaps before those of the ascending times at which a file `starts`. `place` describes the one
     /// before an index. Storing each time may have moved it by up to `rounding`. If gaps `may_recur`, those
     /// that do are left out, and so are all of a series that is too uneven to have a step.
+    ///
+    /// Where each file has one time, the longest `cell` that their bounds give shows whether every second is missing.
     pub fn file_gaps(
         &self,
         dim: &str,
         starts: &[u64],
-        (rounding, may_recur): (CalendarNanos, bool),
+        (rounding, cell, may_recur): (CalendarNanos, Option<CalendarNanos>, bool),
         place: impl Fn(u64) -> String,
     ) -> Vec<FileGap> {
         let phases = Cycle::ALL.map(|_| OnceCell::new());
@@ -85,9 +87,16 @@ impl Times {
         let longest_file = LazyCell::new(|| {
             files.map(|(start, end)| self.instant(end - 1) - self.instant(start)).max().unwrap_or(0)
         });
+        let cell = cell.filter(|&length| length > 0 && starts.len() as u64 + 1 == self.count());
         for &index in starts {
             let file = std::mem::replace(&mut earlier_start, index)..index;
-            let Some(step) = uneven_step.or_else(|| self.step_beside(index)) else { continue };
+            let usual = uneven_step.or_else(|| self.step_beside(index));
+            let is_far_apart = |&length: &CalendarNanos| {
+                usual.unwrap_or(self.distance_to(index)) as f64
+                    >= MIN_GAP * (length + 2 * rounding) as f64
+            };
+            let by_bounds = cell.filter(is_far_apart);
+            let Some(step) = by_bounds.or(usual) else { continue };
             let is_meant = |(cycle, phases): (Cycle, &OnceCell<BTreeSet<_>>)| {
                 let all = || (0..self.count()).map(|at| self.phase(cycle, at)).collect();
                 (may_recur
@@ -97,7 +106,7 @@ impl Times {
                     && self.is_never_filled(cycle, phases.get_or_init(all), index, step)
             };
             if self.distance_to(index) as f64 >= MIN_GAP * step as f64
-                && !self.is_rounded_step(index, rounding)
+                && (by_bounds.is_some() || !self.is_rounded_step(index, rounding))
                 && !Cycle::ALL.into_iter().zip(&phases).any(is_meant)
             {
                 gaps.push(FileGap {
@@ -112,8 +121,12 @@ impl Times {
     }
 
     /// The gaps between `files` with these times, which have one calendar, may be in any order and may
-    /// overlap. Each comes with the numbers of the files before and after it.
-    pub fn gaps_between(files: &[Self], may_recur: bool) -> Vec<(FileGap, [usize; 2])> {
+    /// overlap. Each comes with the numbers of the files before and after it. See [`Self::file_gaps`] for `cell`.
+    pub fn gaps_between(
+        files: &[Self],
+        cell: Option<CalendarNanos>,
+        may_recur: bool,
+    ) -> Vec<(FileGap, [usize; 2])> {
         let Some(first) = files.first() else { return Vec::new() };
         // By microsecond, the first file that has that step.
         let mut steps = BTreeMap::new();
@@ -134,7 +147,7 @@ impl Times {
             (1..all.count()).filter(|&index| around(index)[0] != around(index)[1]).collect();
         // The stored type is not known here, so floats may be single ones.
         let rounding = files.iter().map(|own| own.rounding_nanos(true)).max().unwrap_or(0);
-        let gaps = all.file_gaps("time", &starts, (rounding, may_recur), |_| String::new());
+        let gaps = all.file_gaps("time", &starts, (rounding, cell, may_recur), |_| String::new());
         gaps.into_iter()
             .map(|gap| (around(gap.index), gap))
             .map(|(files, gap)| (gap, files))
@@ -321,7 +334,7 @@ mod tests {
         let kept = all.take((0..all.count()).filter(|&at| is_kept(&all.label(at))));
         let file = |at| kept.label(at)[..file_letters].to_owned();
         let starts: Vec<_> = (1..kept.count()).filter(|&at| file(at) != file(at - 1)).collect();
-        let gaps = kept.file_gaps("time", &starts, (0, may_recur), |_| String::new());
+        let gaps = kept.file_gaps("time", &starts, (0, None, may_recur), |_| String::new());
         gaps.iter()
             .map(|gap| format!("{}..{}", &gap.dates.label(1)[..13], &gap.dates.label(2)[..13]))
             .collect()
@@ -375,7 +388,7 @@ mod tests {
             let raw = RawTimes::Ints(hours.into());
             let times = Times::decode(raw, "hours since 2003-01-01", "standard").unwrap();
             let starts: Vec<_> = (1..times.count()).collect();
-            times.file_gaps("time", &starts, (0, false), |_| String::new()).len()
+            times.file_gaps("time", &starts, (0, None, false), |_| String::new()).len()
         };
         assert_eq!(gaps(&[0, 1, 2, 3, 4, 5, 6, 12, 18, 24, 30]), 0);
         assert_eq!(gaps(&[0, 1, 2, 3, 4, 5, 6, 8, 9, 12, 15, 18, 21]), 1);

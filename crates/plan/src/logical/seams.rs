@@ -34,6 +34,9 @@ impl SeamGap {
 pub struct Seams {
     files: Vec<DatedFile>,
     calendar: String,
+    /// The longest time that a step stands for, if the bounds of all are known.
+    #[serde(default)]
+    cell_microseconds: Option<i64>,
     may_recur: bool,
 }
 
@@ -66,8 +69,9 @@ impl Seams {
         let decode =
             |file: &DatedFile| Times::decode(file.times.clone(), &file.units, &self.calendar);
         let times: Vec<_> = self.files.iter().map(decode).collect::<Result<_, _>>()?;
-        let gaps =
-            Times::gaps_between(&times, self.may_recur).into_iter().filter_map(|(gap, beside)| {
+        let cell = self.cell_microseconds.map(|length| i128::from(length) * 1000);
+        let gaps = Times::gaps_between(&times, cell, self.may_recur).into_iter().filter_map(
+            |(gap, beside)| {
                 let [earlier, later] = beside.map(|number| &self.files[number]);
                 let is_chosen = earlier.leaves_out(&gap) && later.leaves_out(&gap);
                 (earlier.part != later.part && !is_chosen).then(|| SeamGap {
@@ -76,7 +80,8 @@ impl Seams {
                     calendar: self.calendar.clone(),
                     place: format!("where {} ends and {} begins", earlier.name, later.name),
                 })
-            });
+            },
+        );
         Ok(gaps.collect())
     }
 }
