@@ -520,3 +520,13 @@ def test_an_update_of_a_group_is_seen_from_its_consolidated_root(store):
     zarr.consolidate_metadata(root)
     store.write(source, mode="update")
     assert xr.open_zarr(root, group="daily").sizes["time"] == 8
+
+
+@pytest.mark.parametrize("sides", [("m", None), (None, "m")])
+def test_an_auxiliary_coordinate_states_its_units_on_both_sides_or_on_neither(store, sides):
+    def with_depth(data, units):
+        return data.assign_coords(depth=("time", np.arange(4.0), {"units": units} if units else {}))
+
+    store.write(with_depth(early(), sides[0]))
+    store.refuses("depth .* no units", with_depth(late(), sides[1]), **APPEND)
+    assert store.write(with_depth(late(), sides[0]), **APPEND).sizes["time"] == 8

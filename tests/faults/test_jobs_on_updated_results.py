@@ -1,5 +1,7 @@
 """A job that reads a plain Zarr result in the last step of an update, which masks its chunks."""
 
+import threading
+
 import pytest
 
 from support import wait_until
@@ -44,15 +46,15 @@ def test_a_marker_that_stays_is_not_called_corrupt(tmp_path, new_cluster, conten
     assert failed["failure"]["objects"] == [str(chunk_path(source, 1))]
 
 
-@pytest.mark.xfail(reason="the leader finds no trace of the marker", raises=AssertionError)
 def test_a_marker_that_is_gone_before_the_leader_looks_is_not_called_corrupt(tmp_path, new_cluster):
     weather(8).chunk(time=2).to_zarr(tmp_path / "in", zarr_format=2, consolidated=True)
-    markers = [MARKER] * 3  # A slow read is sent again beside the first.
+    has_looked = threading.Event()
 
     def respond(request):
-        is_read = request.command == "GET" and request.headers.get("Range") != "bytes=0-34"
-        if is_read and request.path == "/in/t2m/1.0.0" and markers:
-            return 200, {"ETag": '"marker"'}, markers.pop()
+        if request.headers.get("Range") == "bytes=0-34":
+            has_looked.set()
+        if request.command == "GET" and request.path == "/in/t2m/1.0.0" and not has_looked.is_set():
+            return 200, {"ETag": '"marker"'}, MARKER
         return files_in(tmp_path)(request)
 
     with WebServer(respond) as server:

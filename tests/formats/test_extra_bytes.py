@@ -125,6 +125,16 @@ def test_the_rest_of_a_long_header_is_passed_over(tmp_path, format, steps, lette
     assert steps_in(tmp_path / "in.nc") == steps
 
 
+@pytest.mark.parametrize("letters", [9000, 40_000])
+def test_the_rest_of_a_long_header_is_not_taken_for_a_second_whole_hour(tmp_path, letters):
+    with netCDF4.Dataset(tmp_path / "in.nc", "w", format="NETCDF3_CLASSIC") as file:
+        file.history, dim = "made " * (letters // 5), file.createDimension("time", None)
+        file.createVariable("time", "i4", [dim]).units = "hours since 2000-01-01"
+        file.createVariable("t2m", "f4", [dim])[0] = 280
+        file["time"][0] = 0
+    assert steps_in(tmp_path / "in.nc") == 1
+
+
 @pytest.mark.parametrize("count", [0, 1, 2, 8])
 def test_records_past_the_count_are_refused_after_a_long_header_too(tmp_path, count):
     whole = with_long_header(tmp_path / "in.nc", "NETCDF3_CLASSIC", 9000, 9).read_bytes()

@@ -3,6 +3,8 @@
 import json
 import warnings
 
+import netCDF4
+import numpy as np
 import pytest
 
 import gridshift
@@ -46,3 +48,16 @@ def test_a_named_variable_names_a_coordinate_that_cannot_be_read(cluster, tmp_pa
     file.write_text(json.dumps(array | {"codecs": [*array["codecs"], {"name": "unknown"}]}))
     (told,) = cluster.run(source, tmp_path / "copy", "--var=t2m")["warnings"]
     assert told.startswith("the coordinate height is not carried over")
+
+
+def test_a_copy_keeps_attributes_of_compound_types(cluster, tmp_path):
+    with netCDF4.Dataset(source := save(DATA, tmp_path / "in.nc"), "a") as file:
+        kind = np.dtype([("serial", "i4"), ("gain", "f8")], align=True)
+        file.createCompoundType(kind, "sensor")
+        file["t2m"].sensor = file.sensor = np.array((7, 0.5), kind)
+    cluster.run(source, tmp_path / "copy")
+    copy = gridshift.open(tmp_path / "copy")
+    assert copy.sensor == copy.t2m.sensor == {"serial": 7, "gain": 0.5}
+    gridshift.source(source).to_netcdf(tmp_path / "copy.nc", cluster=cluster.location)
+    with netCDF4.Dataset(tmp_path / "copy.nc") as file:
+        assert json.loads(file.sensor) == copy.sensor

@@ -66,13 +66,17 @@ def check_attributes(name: str, new: xr.Variable, old: xr.Variable) -> None:
 
 
 def check_units_are_stated(
-    names: Collection[str],
+    written: Collection[str],
+    requested: Collection[str],
     region: Mapping[Hashable, slice],
     new: Opened,
     old: Opened,
     is_computed: bool,
 ) -> None:
-    """Refuses to write the variables `names` unless both sides say what their numbers measure.
+    """Refuses the `written` arrays unless both sides say what their numbers measure.
+
+    One that only accompanies the `requested` variables, as a coordinate does, may have no units on
+    either side, since no arithmetic has dropped them.
 
     Booleans and text measure nothing, and bounds have the units of their coordinate. A variable
     that lacks a dimension of which the `region` is only a part, as a mask lacks time, may also keep
@@ -80,10 +84,12 @@ def check_units_are_stated(
     """
     sizes = old.stored.sizes
     in_part = {dim for dim in sizes.keys() & region if region[dim] != slice(0, sizes[dim])}
-    for name in sorted({*names} - all_linked(old.stored, LABELS)):
+    for name in sorted({*written} - all_linked(old.stored, LABELS)):
         kinds = {side.decoded[name].dtype.kind for side in (new, old)}
         ours, theirs = (units_in(side.stored[name].attrs) for side in (new, old))
         if (ours and theirs) or kinds == {"b"} or kinds.isdisjoint("biuf"):
+            continue
+        if not (name in requested or ours or theirs):
             continue
         pair = new.decoded.variables[name], old.decoded.variables[name]
         is_stored = all(region[dim].stop <= sizes[dim] for dim in pair[0].dims)

@@ -337,8 +337,8 @@ def _place(
     placement = place(edit, new.decoded, data.variables, old.decoded, is_computed=is_computed)
     check_fits(placement, new, old, edit.append_dim)
     if not edit.same_units:
-        names = {*data.variables} & {*placement.written}
-        check_units_are_stated(names, placement.region, new, old, is_computed)
+        written, region = placement.written, placement.region
+        check_units_are_stated(written, data.variables, region, new, old, is_computed)
     # `gridshift.open` shows the groups of a result only while its root has no variable.
     if target.version and not old.stored.variables and claim_at(target.location):
         raise RequestRefused(

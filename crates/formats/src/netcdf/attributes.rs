@@ -1,7 +1,7 @@
 //! NetCDF attributes as JSON, and the masks and packing that they give a variable.
 
 use gridshift_grid::{Dtype, Encoding};
-use netcdf_reader::{NcAttrValue, NcAttribute, NcVariable};
+use netcdf_reader::{NcArrayValue, NcAttrValue, NcAttribute, NcValue, NcVariable};
 use serde_json::Value;
 
 use super::header::default_fill;
@@ -24,17 +24,16 @@ pub(super) const PACKING_ATTRIBUTES: [&str; 8] = [
     "valid_max",
 ];
 
-/// The `attributes` as xarray would write them in Zarr. Those of compound types are left out.
+/// The `attributes` as xarray would write them in Zarr. A value of a compound type becomes an object.
 pub(super) fn to_json(attributes: &[NcAttribute]) -> Attributes {
     fn all<T: Clone + Into<Value>>(values: &[T]) -> Vec<Value> {
         values.iter().cloned().map(Into::into).collect()
     }
     let convert = |NcAttribute { name, value }: &NcAttribute| {
         let float = |number: f64| match number {
-            _ if number.is_finite() => number.into(),
-            _ if name == "missing_value" && number.is_nan() => Value::Null,
-            _ if name == "missing_value" => json::mask(number),
-            _ => number.to_string().replace("inf", "Infinity").into(),
+            _ if name != "missing_value" || number.is_finite() => float_or_name(number),
+            _ if number.is_nan() => Value::Null,
+            _ => json::mask(number),
         };
         let values = match value {
             NcAttrValue::Chars(text) => vec![text.trim_end_matches('\0').into()],
@@ -51,14 +50,46 @@ pub(super) fn to_json(attributes: &[NcAttribute]) -> Attributes {
                 values.iter().map(|&value| float(value.into())).collect()
             }
             NcAttrValue::Doubles(values) => values.iter().copied().map(float).collect(),
-            NcAttrValue::UserDefined { .. } => return None,
+            NcAttrValue::UserDefined { values, .. } => values.iter().map(user_defined).collect(),
         };
-        Some((
-            name.clone(),
-            <[Value; 1]>::try_from(values).map_or_else(Value::Array, |[only]| only),
-        ))
+        (name.clone(), <[Value; 1]>::try_from(values).map_or_else(Value::Array, |[only]| only))
     };
-    attributes.iter().filter_map(convert).collect()
+    attributes.iter().map(convert).collect()
+}
+
+/// `number`, or its name if JSON cannot hold it.
+fn float_or_name(number: f64) -> Value {
+    if number.is_finite() {
+        number.into()
+    } else {
+        number.to_string().replace("inf", "Infinity").into()
+    }
+}
+
+/// A value of one of NetCDF-4's user-defined types. The elements of an array are listed in C order.
+fn user_defined(value: &NcValue) -> Value {
+    match value {
+        &NcValue::Byte(number) => number.into(),
+        &NcValue::Short(number) => number.into(),
+        &NcValue::Int(number) => number.into(),
+        &NcValue::Int64(number) => number.into(),
+        &NcValue::UByte(number) => number.into(),
+        &NcValue::UShort(number) => number.into(),
+        &NcValue::UInt(number) => number.into(),
+        &NcValue::UInt64(number) => number.into(),
+        &NcValue::Float(number) => float_or_name(number.into()),
+        &NcValue::Double(number) => float_or_name(number),
+        &NcValue::Char(letter) => char::from(letter).to_string().into(),
+        NcValue::String(text) => text.as_str().into(),
+        NcValue::Enum(own) => own.value.as_i128().and_then(serde_json::Number::from_i128).into(),
+        NcValue::Opaque(bytes) => bytes.as_slice().into(),
+        NcValue::Compound(fields) => {
+            fields.iter().map(|own| (own.name.clone(), user_defined(&own.value))).collect()
+        }
+        NcValue::Array(NcArrayValue { values, .. }) | NcValue::VLen(values) => {
+            values.iter().map(user_defined).collect()
+        }
+    }
 }
 
 /// The encoding of a data variable whose unwritten elements have the bits `fill`. Rewrites its

@@ -29,6 +29,8 @@ const HDF5_SIGNATURE: &[u8] = b"\x89HDF\r\n\x1a\n";
 const UNDEFINED_ADDRESS: u64 = u64::MAX;
 /// The library writes a classic file through a buffer of at least this size.
 const MIN_BUFFER_BYTES: u64 = 4096;
+/// So many bytes that repeat a part of the header show that they were left by its buffer.
+const COMPARED_REST_BYTES: usize = 16;
 /// A time that is at most so many steps after the last counted one shows a record that was not counted.
 const MAX_STEPS_TO_NEXT_TIME: f64 = 1000.0;
 /// What is taken for the step of a file that counts only one record: 116 days in seconds.
@@ -249,6 +251,17 @@ fn is_rest_of_a_header(
     let time_at = |record| Some(StoredNumber::of(dtype, bits_at(record)?).float());
     let last = time_at(count.checked_sub(1)?)?;
     let Some(next) = time_at(count) else { return Some(true) };
+    // What the writer has not overwritten repeats the bytes one buffer earlier. A buffer's size is a power of two.
+    let offset = time.data_offset + count * record_bytes;
+    let bytes_at =
+        |offset| file.read_range(offset, COMPARED_REST_BYTES).ok().map(|bytes| bytes.to_vec());
+    let mut earlier =
+        (MIN_BUFFER_BYTES.ilog2()..u64::BITS).map_while(|power| offset.checked_sub(1 << power));
+    if bytes_at(offset).is_some_and(|rest| {
+        rest.iter().any(|byte| *byte != 0) && earlier.any(|at| bytes_at(at).as_ref() == Some(&rest))
+    }) {
+        return Some(true);
+    }
     let step =
         count.checked_sub(2).and_then(time_at).map_or(MAX_FIRST_STEP, |before| last - before);
     let steps = (next - last) / step;

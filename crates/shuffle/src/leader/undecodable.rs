@@ -30,8 +30,16 @@ impl Inputs<'_> {
         let look = async {
             is_masked = self.is_marker(&chunk).await;
             if !is_masked {
-                let (listed, now) = (listed?, self.listed().await.ok()?);
-                let input = (0..now.len()).find(|&input| listed.get(input) != Some(&now[input]))?;
+                let now = self.listed().await.ok()?;
+                let differs = |&input: &usize| {
+                    listed.is_some_and(|then| then.get(input) != Some(&now[input]))
+                };
+                let Some((input, listed)) = (0..now.len()).find(differs).zip(listed) else {
+                    // The marker may have come and gone before the first listing.
+                    self.decode_again(&chunk).await?;
+                    self.check_metadata().await.ok()?;
+                    return Some(Outcome::Stalled(replaced.clone()));
+                };
                 let advice = "Run the same command again once the source is at rest.";
                 let changed = self.changed(Some(input), "the job began", advice);
                 return Some(self.retry_if_replaced(changed, listed).await);
@@ -43,6 +51,17 @@ impl Inputs<'_> {
         };
         let outcome = timeout(MAX_WAIT, look).await.ok().flatten();
         outcome.unwrap_or(Outcome::Failed(if is_masked { replaced } else { corrupt }))
+    }
+
+    /// `None` unless the chunk at `address` is behind one input, and a child process can decode that now.
+    async fn decode_again(&self, address: &str) -> Option<()> {
+        let sub_shuffle = &self.task.sub_shuffle;
+        let has_chunk = |&number: &u32| {
+            self.source.address(&sub_shuffle.input(number)).split(" or ").any(|own| own == address)
+        };
+        let mut inputs = (0..sub_shuffle.inputs()).filter(has_chunk);
+        let only = inputs.next().filter(|_| inputs.next().is_none())?;
+        self.read_again(only, None, false, |_, _, _| ()).await.ok().map(drop)
     }
 
     /// Whether the object at `address` is a marker that an update or a deletion has put in a chunk's place.
