@@ -57,6 +57,17 @@ REQUESTS = {
     "concat": lambda data: hot_days(
         gridshift.concat([data.isel(time=slice(200)), data.isel(time=slice(200, None))], "time")
     ),
+    "formulas in concat": lambda data: yearly(
+        gridshift.concat([data.t2m[:200] > 289, data.t2m[200:] > 290], "time")
+    ).sum(),
+    "members": lambda data: yearly(
+        gridshift.concat([data.t2m.fillna(0), data.tmin], "member")
+    ).mean(),
+    "lag": lambda data: yearly((data.t2m > 290).shift(time=1)).sum(),
+    "lag as an operand": lambda data: yearly((data.t2m > 290).shift(time=2) * data.tmin).sum(),
+    "sorted concat": lambda data: yearly(
+        gridshift.concat([data.t2m[200:] > 290, data.t2m[:200] > 289], "time").sortby("time")
+    ).sum(),
 }
 
 
@@ -145,34 +156,47 @@ def test_a_further_variable_leaves_the_others_as_they_are(cluster, tmp_path):
     assert result.t2m.equals(hot_days(DATA))
 
 
-@pytest.mark.xfail(strict=True, reason="the counts of input values are totals of a sub-shuffle")
-@pytest.mark.parametrize("request_", [hot_days, lambda data: yearly(data.t2m).max() - 273])
-def test_filled_gaps_hide_no_loss(cluster, tmp_path, request_):
+WITHOUT_COUNTS = {"comparison": hot_days, "offset": lambda data: yearly(data.t2m).max() - 273}
+WITH_GAPS = WITHOUT_COUNTS | {"mean": lambda data: yearly(data.t2m).mean()}
+
+
+@pytest.mark.parametrize("request_", WITH_GAPS.values(), ids=WITH_GAPS)
+def test_filled_gaps_pass_and_hide_no_loss(cluster, tmp_path, request_):
+    result, gappy = Result(cluster, tmp_path, request_), blanked(DATA, slice(400, 410))
+    result.update(gappy.isel(time=slice(700)))
+    result.check_refuses(blanked(DATA, slice(500, 510)), "gained others")
+    result.check_refuses(blanked(DATA, slice(401, 411)).isel(time=slice(700)), "gained others")
+    result.check_refuses(blanked(DATA, 500, 1, 1), "gained others")
+    result.update(blanked(DATA, slice(402, 407), 1) + 1)
+    result.update(DATA)
+
+
+@pytest.mark.parametrize("request_", WITHOUT_COUNTS.values(), ids=WITHOUT_COUNTS)
+def test_a_gap_that_moves_to_another_place_is_a_loss(cluster, tmp_path, request_):
     result = Result(cluster, tmp_path, request_)
-    result.update(blanked(DATA, slice(400, 410)))
-    result.check_refuses(blanked(DATA, slice(500, 510)))
+    result.write_source(blanked(DATA, 400, 0))
+    lazy = request_(gridshift.source(result.source)).rename("out")
+    lazy.to_zarr(result.path, cluster=cluster.location)
+    result.check_refuses(blanked(DATA, 400, 1), "gained others")
 
 
-@pytest.mark.xfail(strict=True, reason="no count is of the old places alone")
 def test_other_places_hide_no_loss_from_a_result_without_counts(cluster, tmp_path):
-    result = Result(cluster, tmp_path, lambda data: yearly(data.t2m).max() - 273, "out.icechunk")
+    result = Result(cluster, tmp_path, WITHOUT_COUNTS["offset"], "out.icechunk")
     result.update(DATA.isel(lat=slice(3)))
     result.check_refuses(blanked(DATA, slice(400, 410), 0))
+    assert result.update(DATA.fillna(280)).sizes["lat"] == 4
 
 
-@pytest.mark.xfail(strict=True, reason="the reader's own periods are counted whole")
+def test_a_formula_before_a_lead_hides_no_loss(cluster, tmp_path):
+    result = Result(cluster, tmp_path, lambda data: yearly((data.t2m > 290).shift(time=-1)).sum())
+    result.update(DATA.isel(time=slice(761)))
+    result.check_refuses(blanked(DATA, 740, 1, 1))
+    result.update(DATA + 1)
+
+
 def test_the_growing_last_month_of_monthly_maxima_hides_no_loss(cluster, tmp_path):
     result = Result(cluster, tmp_path, REQUESTS["monthly maxima"])
     result.update(DATA.isel(time=slice(750)))
-    result.check_refuses(blanked(DATA, 740, 1, 1))
-
-
-@pytest.mark.xfail(strict=True, reason="a part's values are counted after its formula")
-def test_a_formula_within_a_concatenation_hides_no_loss(cluster, tmp_path):
-    def request(data):
-        parts = [data.t2m[:200] > 289, data.t2m[200:] > 290]
-        return yearly(gridshift.concat(parts, "time")).sum()
-
-    result = Result(cluster, tmp_path, request)
-    result.update(DATA)
-    result.check_refuses(blanked(DATA, slice(365, 730)))
+    result.check_refuses(blanked(DATA, 740, 1, 1), "1 are missing now")
+    result.update(blanked(DATA, slice(750, 752)).isel(time=slice(755)))
+    result.update(blanked(DATA, slice(750, 752)))

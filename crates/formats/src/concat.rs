@@ -4,13 +4,14 @@ use std::{collections::BTreeMap, ops::Range};
 
 use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
-use gridshift_grid::Input;
+use gridshift_grid::{Input, Region};
 use gridshift_plan::{Concatenation, SplitAxis};
 use gridshift_storage::{AccessCheck, FetchLimits, Location, Version};
 use parking_lot::Mutex;
 
 use crate::{
-    FetchMemory, FetchedChunk, MappedSource, ReadBuffers, ReadMemory, Result, Source, Wanted,
+    FetchMemory, FetchedChunk, InputRead, MappedSource, ReadBuffers, ReadMemory, Result, Source,
+    Wanted,
 };
 
 /// How many parts are asked at once for the versions of their chunks.
@@ -50,10 +51,14 @@ impl ConcatSource {
         Self { axis: whole.axis, split: whole.split.clone(), parts, needs_fetch, layouts }
     }
 
+    /// The same elements as `region`, on the parts' own axes.
+    fn in_parts(&self, region: Region) -> Region {
+        self.split.as_ref().map(|split| split.flatten(self.axis, &region)).unwrap_or(region)
+    }
+
     /// The number of the part that holds `input`, and its box there.
     fn number_of(&self, input: &Input) -> (usize, Input) {
-        let flat = self.split.as_ref().map(|split| split.flatten(self.axis, &input.region));
-        let region = flat.unwrap_or_else(|| input.region.clone());
+        let region = self.in_parts(input.region.clone());
         let number =
             self.parts.partition_point(|part| part.indices.end <= region.0[self.axis].start);
         (number, Input { index: Vec::new(), region })
@@ -121,7 +126,7 @@ impl Source for ConcatSource {
         ReadMemory {
             fetch: self.needs_fetch.then(|| self.fetch_memory(inputs, chunk_bytes)).flatten(),
             scratch_bytes,
-            heap_bytes: heap_bytes + kept_bytes + (inputs * size_of::<Version>()) as u64,
+            heap_bytes: heap_bytes + kept_bytes + (inputs * size_of::<InputRead>()) as u64,
         }
     }
 
@@ -149,9 +154,20 @@ impl Source for ConcatSource {
     }
 
     fn read(&self, inputs: &[Input], buffers: ReadBuffers) -> Result<Vec<Version>> {
+        Ok(self.read_and_count(inputs, buffers, None)?.iter().map(|read| read.version).collect())
+    }
+
+    fn read_and_count(
+        &self,
+        inputs: &[Input],
+        buffers: ReadBuffers,
+        counted: Option<&Region>,
+    ) -> Result<Vec<InputRead>> {
         let ReadBuffers { into, stride, fetched, stored, stored_stride, scratch, .. } = buffers;
-        let mut versions = Vec::with_capacity(inputs.len());
+        let mut reads = Vec::with_capacity(inputs.len());
         for (at, (input, into)) in inputs.iter().zip(into.chunks_mut(stride)).enumerate() {
+            let counted =
+                counted.and_then(|all| Some(self.in_parts(all.intersect(&input.region)?)));
             let (Part { source, is_fetched, .. }, input) = self.locate(input);
             let fetched = fetched.get(at..=at).filter(|_| *is_fetched).unwrap_or_default();
             let stored =
@@ -159,9 +175,9 @@ impl Source for ConcatSource {
             let (wanted, scratch) = (None, &mut *scratch);
             let buffers =
                 ReadBuffers { into, stride, wanted, fetched, stored, stored_stride, scratch };
-            versions.extend(source.read(&[input], buffers)?);
+            reads.extend(source.read_and_count(&[input], buffers, counted.as_ref())?);
         }
-        Ok(versions)
+        Ok(reads)
     }
 
     fn stored_size(&self, input: &Input) -> Option<(u64, u64)> {

@@ -8,7 +8,9 @@ use gridshift_plan::{PipelineInput, View};
 use gridshift_reduce::{Stride, copy_strided};
 use gridshift_storage::{AccessCheck, FetchLimits, Location, Version};
 
-use crate::{FetchMemory, FetchedChunk, Pieces, ReadBuffers, ReadMemory, Result, Source, Wanted};
+use crate::{
+    FetchMemory, FetchedChunk, InputRead, Pieces, ReadBuffers, ReadMemory, Result, Source, Wanted,
+};
 
 /// An upper bound on the coordinates of one stored chunk, and of what is wanted of it.
 const CHUNK_ENTRY_BYTES: u64 = 4 << 10;
@@ -97,7 +99,9 @@ impl Source for ViewSource {
         ReadMemory {
             fetch: one.fetch.and_then(|_| self.fetch_memory(inputs, 0)),
             scratch_bytes: self.chunk_bytes + one.scratch_bytes,
-            heap_bytes: one.heap_bytes + CHUNK_ENTRY_BYTES + (inputs * size_of::<Version>()) as u64,
+            heap_bytes: one.heap_bytes
+                + CHUNK_ENTRY_BYTES
+                + (inputs * size_of::<InputRead>()) as u64,
         }
     }
 
@@ -125,11 +129,20 @@ impl Source for ViewSource {
     }
 
     fn read(&self, inputs: &[Input], buffers: ReadBuffers) -> Result<Vec<Version>> {
+        Ok(self.read_and_count(inputs, buffers, None)?.iter().map(|read| read.version).collect())
+    }
+
+    fn read_and_count(
+        &self,
+        inputs: &[Input],
+        buffers: ReadBuffers,
+        counted: Option<&Region>,
+    ) -> Result<Vec<InputRead>> {
         let ReadBuffers { into, stride, wanted, fetched, stored, stored_stride, scratch } = buffers;
         let (decoded, scratch) = scratch.split_at_mut(self.chunk_bytes as usize);
         let is_in_place = (self.stored.fetch_memory(1, self.chunk_bytes))
             .is_some_and(|memory| memory.stored_stride_bytes.is_none());
-        let mut versions = Vec::with_capacity(inputs.len());
+        let mut reads = Vec::with_capacity(inputs.len());
         for (at, input) in inputs.iter().enumerate() {
             let chunk = self.view.stored_chunk(input);
             let wanted = self.stored_elements(input, wanted.unwrap_or(&Wanted::ALL));
@@ -138,6 +151,8 @@ impl Source for ViewSource {
                 [] => &mut [][..],
                 _ => &mut stored[at * stored_stride..][..stored_stride],
             };
+            let counted =
+                counted.and_then(|all| Some(self.view.hull(&all.intersect(&input.region)?)));
             let to = &mut into[at * stride..];
             let mut read = |elements: &mut [u8], bytes: &mut [u8]| {
                 let buffers = ReadBuffers {
@@ -150,8 +165,8 @@ impl Source for ViewSource {
                     scratch,
                 };
                 self.stored
-                    .read(std::slice::from_ref(&chunk), buffers)
-                    .map(|read| versions.extend(read))
+                    .read_and_count(std::slice::from_ref(&chunk), buffers, counted.as_ref())
+                    .map(|read| reads.extend(read))
             };
             let elements = if is_in_place && !fetched.is_empty() {
                 read(bytes, &mut [])?;
@@ -170,7 +185,7 @@ impl Source for ViewSource {
                 &mut Vec::new(),
             );
         }
-        Ok(versions)
+        Ok(reads)
     }
 
     fn stored_size(&self, input: &Input) -> Option<(u64, u64)> {

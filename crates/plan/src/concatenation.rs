@@ -208,6 +208,31 @@ impl PipelineInput {
         [counts, bytes].map(|once| (total(once) as f64 * times).round() as u64).into()
     }
 
+    /// Whether any of the input's leaves is a variable of the source.
+    pub fn is_from_source(&self) -> bool {
+        matches!(self.origin, Origin::Source { .. })
+            || self.parts().iter().flat_map(|part| &part.inputs).any(Self::is_from_source)
+    }
+
+    /// Whether the input is a concatenation with a part whose formula can make a value of one that the source lacks.
+    /// Its parts then count their own operands' missing values.
+    pub fn parts_may_hide_missing(&self) -> bool {
+        self.parts().iter().any(|ConcatenatedPart { inputs, map, .. }| {
+            map.as_ref().is_some_and(Expr::may_hide_missing)
+                && inputs.iter().any(Self::is_from_source)
+                || inputs.iter().any(Self::parts_may_hide_missing)
+        })
+    }
+
+    /// The most values that are counted for one element of the input.
+    pub fn counted_values(&self) -> u64 {
+        if !self.parts_may_hide_missing() {
+            return self.is_from_source().into();
+        }
+        let of_part = |part: &ConcatenatedPart| part.inputs.iter().map(Self::counted_values).sum();
+        self.parts().iter().map(of_part).max().unwrap_or(0)
+    }
+
     pub(crate) fn add_leaves<'a>(&'a self, leaves: &mut Vec<&'a Self>) {
         leaves.extend(Some(self).filter(|_| self.parts().is_empty()));
         self.parts()

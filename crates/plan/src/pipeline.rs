@@ -241,6 +241,7 @@ impl Pipeline {
         self.fold().is_some()
             || self.weighting().is_some()
             || self.map().iter().any(Expr::may_hide_missing)
+            || self.inputs().iter().any(PipelineInput::parts_may_hide_missing)
     }
 
     /// The numbers of the inputs from the source whose missing values readers count before the map. There are
@@ -250,11 +251,7 @@ impl Pipeline {
             || matches!(self.reader, Reader::Joined { .. })
             || self.program.function.is_some() && self.map().len() > 1;
         let of_map = self.inputs().len() - self.weighting().map_or(0, Weighting::arrays);
-        let is_counted = |&number: &usize| {
-            let mut leaves = Vec::new();
-            self.inputs()[number].add_leaves(&mut leaves);
-            leaves.iter().any(|leaf| matches!(leaf.origin, Origin::Source { .. }))
-        };
+        let is_counted = |&number: &usize| self.inputs()[number].is_from_source();
         (0..if is_hidden { of_map } else { 0 }).filter(is_counted).collect()
     }
 
@@ -267,9 +264,9 @@ impl Pipeline {
 
     /// The number of values that such readers look at for the stage's `region`.
     pub fn stored_values(&self, region: &Region) -> u64 {
-        match self.counted_inputs().len() {
+        match self.counted_inputs().iter().map(|&at| self.inputs()[at].counted_values()).sum() {
             0 => region.elements().saturating_mul(self.program.arguments() as u64),
-            inputs => self.mapped_region(region).elements().saturating_mul(inputs as u64),
+            each => self.mapped_region(region).elements().saturating_mul(each),
         }
     }
 

@@ -72,4 +72,4 @@ pub use registry::{
 };
 pub use simd::InstructionSet;
 pub use sparse::{MatrixPass, RowReduction, SparseKernel, SparseMatrix, WeightedStatistic};
-pub use values::decode::{MissingCounter, unpack};
+pub use values::{decode::unpack, missing::MissingCounter};

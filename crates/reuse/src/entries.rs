@@ -89,7 +89,7 @@ impl CachedEntries {
         }
         let lacks_none = |entry: &&CacheEntry| entry.stored.is_some_and(|own| own.missing == 0);
         (!task.counts_stored_values() || self.entries().iter().all(lacks_none))
-            .then(|| task.stored_counts(counts, 0))
+            .then(|| task.stored_counts(counts, gridshift_storage::MissingValues::default()))
     }
 
     /// The job that computed the first of the results.

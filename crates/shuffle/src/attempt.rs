@@ -225,6 +225,8 @@ pub struct Attempt<T = Task> {
     /// Whether all input is decoded in child processes, since a token's holder may have written it
     /// (journal 2756).
     pub has_untrusted_input: bool,
+    /// Whether the job was submitted as an update, so that further ones are to be expected.
+    pub may_be_updated: bool,
     /// Whether the attempt fills the cache, or copies from it.
     pub reuse: Reuse,
     /// How the work is cut to fit the gang.
@@ -254,6 +256,7 @@ impl<T> Attempt<T> {
             uniform_archives: self.uniform_archives.clone(),
             lister: self.lister.clone(),
             has_untrusted_input: self.has_untrusted_input,
+            may_be_updated: self.may_be_updated,
             sizing: self.sizing.clone(),
             recent_since: self.recent_since,
             local_cache: self.local_cache.clone(),

@@ -9,7 +9,7 @@ use std::ops::AddAssign;
 use gridshift_grid::Region;
 use gridshift_plan::SubShuffle;
 use gridshift_reduce::TileCounts;
-use gridshift_storage::{Costs, Counts, Manifest, Staged, Version, VersionDigest};
+use gridshift_storage::{Costs, Counts, Manifest, MissingValues, Staged, Version, VersionDigest};
 use serde::{Deserialize, Serialize};
 
 use crate::{Attempt, appends::PartlyFilledHashes, version_hash::version_hash};
@@ -36,14 +36,14 @@ pub(crate) struct ReadSummary {
     pub version_hashes: u64,
     pub partly_filled: PartlyFilledHashes,
     /// The [missing values](crate::stored_values) of the inputs whose first tile this is.
-    pub missing: u64,
+    pub missing: MissingValues,
 }
 
 impl AddAssign for ReadSummary {
     fn add_assign(&mut self, other: Self) {
         self.elements += other.elements;
         self.valid += other.valid;
-        self.missing += other.missing;
+        self.missing = self.missing + other.missing;
         self.version_hashes = self.version_hashes.wrapping_add(other.version_hashes);
         self.partly_filled = self.partly_filled + other.partly_filled;
     }
@@ -88,7 +88,7 @@ pub(crate) enum Unsealed {
 #[derive(Debug)]
 pub(crate) struct Sealed {
     counts: Counts,
-    missing: u64,
+    missing: MissingValues,
     valid_by_period: Vec<u64>,
     files: Vec<Staged>,
 }

@@ -39,6 +39,7 @@ mod web_aliases;
 pub use access::ReadAccess;
 pub use cache::{Cache, CacheEntry, CacheKey, CacheUnavailable, DeclarationId};
 pub use cipher::Cipher;
+pub use commit::MissingValues;
 pub use commit::privacy::{OPERATOR, Requester, WithoutPrivateResults};
 pub use commit::replace::OverwriteClaims;
 pub use commit::{

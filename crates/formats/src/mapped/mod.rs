@@ -23,10 +23,10 @@ use gridshift_grid::{
     index::{length, product},
 };
 use gridshift_plan::{
-    Boxes, ChunkedRegion, ConcatenatedPart, Fold, Pipeline, SubShuffle, Weighting,
+    Boxes, ChunkedRegion, ConcatenatedPart, Fold, Pipeline, PipelineInput, SubShuffle, Weighting,
 };
 use gridshift_reduce::{Evaluator, Expr, MissingCounter, Registers, Store};
-use gridshift_storage::{AccessCheck, FetchLimits, Location, Version};
+use gridshift_storage::{AccessCheck, FetchLimits, Location, MissingValues, Version};
 
 use self::{
     operand::{Operand, Workspace},
@@ -51,7 +51,7 @@ pub struct MappedSource {
     /// With a fold, the expression of the extremes that it has taken.
     then: Option<Evaluator>,
     weighted: Option<WeightedMap>,
-    /// The operands whose missing values are counted, by their numbers.
+    /// The operands whose missing values are counted here, by their numbers.
     counters: Vec<(usize, MissingCounter)>,
     boxes: Boxes,
 }
@@ -90,9 +90,7 @@ impl MappedSource {
             .transpose()?;
         let (operands, results, then) =
             (operands.collect(), pipeline.map().len(), then.transpose()?);
-        let counter =
-            |number: usize| (number, MissingCounter::new(&pipeline.inputs()[number].encoding));
-        let counters = pipeline.counted_inputs().into_iter().map(counter).collect();
+        let counters = counters(pipeline.inputs(), pipeline.counted_inputs().into_iter());
         Ok(Self { operands, evaluator, results, then, weighted, counters, boxes })
     }
 
@@ -110,13 +108,14 @@ impl MappedSource {
         let operands = inputs
             .map(|(number, (input, source))| Operand::new(number, input, source, &boxes, false));
         let (operands, results) = (operands.collect(), part.map.iter().len());
+        let counted = (0..part.inputs.len()).filter(|&at| part.inputs[at].is_from_source());
         Ok(Self {
             operands,
             evaluator,
             results,
             then: None,
             weighted: None,
-            counters: Vec::new(),
+            counters: counters(&part.inputs, counted),
             boxes,
         })
     }
@@ -140,11 +139,11 @@ impl MappedSource {
         into: &mut [u8],
     ) -> Result<InputRead> {
         let Work { operands: workspaces, registers, extremes, counted } = work;
-        let mut missing = 0;
+        let mut missing = MissingValues::default();
         let mut count = |operand: usize, region: &Region, elements: &[u8]| {
             let counter = self.counters.iter().find(|(number, _)| *number == operand);
             if let Some(((_, counter), counted)) = counter.zip(*counted) {
-                missing += counter.count(elements, region, counted);
+                missing = missing + counter.count(elements, region, counted).into();
             }
         };
         let mut reads: Vec<_> = packed.into_iter().map(|stored| (stored, Vec::new())).collect();
@@ -207,7 +206,8 @@ impl MappedSource {
         let version = combined(operands.iter().zip(reads).map(|(operand, (_, of_chunks))| {
             operand.held_version().unwrap_or_else(|| combined(of_chunks))
         }));
-        Ok(InputRead { version, missing })
+        let in_parts = workspaces.iter_mut().map(|own| std::mem::take(&mut own.missing));
+        Ok(InputRead { version, missing: missing + in_parts.sum() })
     }
 
     /// Takes the map of the `elements` of one `step` into the `extremes` of the box `input`.
@@ -236,6 +236,15 @@ impl MappedSource {
         }
         Ok(())
     }
+}
+
+/// A counter for each of the `counted` among `inputs`, unless its own parts count.
+fn counters(
+    inputs: &[PipelineInput],
+    counted: impl Iterator<Item = usize>,
+) -> Vec<(usize, MissingCounter)> {
+    let counted = counted.filter(|&at| !inputs[at].parts_may_hide_missing());
+    counted.map(|at| (at, MissingCounter::new(&inputs[at].encoding))).collect()
 }
 
 /// Cuts `step` along its first axis, into slices of at least one index.
@@ -316,7 +325,11 @@ impl Source for MappedSource {
     ) -> Result<Vec<InputRead>> {
         let ReadBuffers { into, stride, fetched, stored, stored_stride, mut scratch, .. } = buffers;
         let mut work = Work {
-            operands: self.operands.iter().map(|operand| operand.workspace(&mut scratch)).collect(),
+            operands: self
+                .operands
+                .iter()
+                .map(|operand| operand.workspace(&mut scratch, counted))
+                .collect(),
             registers: self.evaluator.registers(),
             extremes: &mut scratch[..self.extremes_bytes() as usize],
             counted,

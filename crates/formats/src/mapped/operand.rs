@@ -6,7 +6,7 @@ use futures::executor::block_on;
 use gridshift_grid::{Input, Region, index::length};
 use gridshift_plan::{Boxes, PipelineInput, View};
 use gridshift_reduce::{Stride, copy_strided};
-use gridshift_storage::{FetchLimits, Version};
+use gridshift_storage::{FetchLimits, MissingValues, Version};
 use tokio::{runtime::Handle, sync::OnceCell};
 
 use super::stored::{StoredChunks, combined};
@@ -57,6 +57,10 @@ pub(super) struct Workspace<'a> {
     chunk: &'a mut [u8],
     stored: &'a mut [u8],
     scratch: &'a mut [u8],
+    /// The elements of the map among which the operand's parts count missing values, if they do.
+    counted: Option<&'a Region>,
+    /// What those parts have counted.
+    pub missing: MissingValues,
 }
 
 /// An operand's elements for one step.
@@ -167,11 +171,16 @@ impl Operand {
 
     /// Takes [`scratch_bytes`](Self::scratch_bytes) from the start of `all`.
     #[expect(clippy::mut_mut, reason = "the slice itself is shortened")]
-    pub fn workspace<'a>(&self, all: &mut &'a mut [u8]) -> Workspace<'a> {
+    pub fn workspace<'a>(
+        &self,
+        all: &mut &'a mut [u8],
+        counted: Option<&'a Region>,
+    ) -> Workspace<'a> {
         let [step, chunk, stored, scratch] = self.buffer_bytes().map(|bytes| {
             all.split_off_mut(..bytes as usize).expect("the scratch space is as long as announced")
         });
-        Workspace { step, chunk, stored, scratch }
+        let counted = counted.filter(|_| self.input.parts_may_hide_missing());
+        Workspace { step, chunk, stored, scratch, counted, missing: MissingValues::default() }
     }
 
     /// The chunks behind a box, in the order in which they are read.
@@ -262,6 +271,7 @@ impl Operand {
                 .then_some(start * self.width)
         };
         if let Some(held) = &self.held {
+            self.count_held(held, step, workspace)?;
             let (mut region, mut elements) = (&held.region, self.decode_held(held, workspace)?);
             if let Some(view) = view {
                 gather(
@@ -278,9 +288,16 @@ impl Operand {
             align(elements, region, workspace.step);
             return Ok(workspace.step);
         }
+        let counted =
+            workspace.counted.and_then(|all| Some(self.input.region(&all.intersect(step)?)));
         let chunks = self.input.chunks(step);
         for chunk in &chunks {
-            versions.push(self.decode(chunk, &wanted, stored.as_deref_mut(), workspace)?);
+            versions.push(self.decode(
+                chunk,
+                (&wanted, counted.as_ref()),
+                stored.as_deref_mut(),
+                workspace,
+            )?);
             if let Some(start) = in_place(&chunk.region).filter(|_| chunks.len() == 1) {
                 return Ok(&workspace.chunk[start..]);
             }
@@ -301,26 +318,36 @@ impl Operand {
     ) -> Result<()> {
         let (len, wanted) = (step.elements() as usize * self.width, self.input.region(step));
         if self.held.is_none()
+            && workspace.counted.is_none()
             && len as u64 == self.chunk_bytes
             && wanted.elements() == step.elements()
             && self.input.stage_axes().iter().flatten().is_sorted()
             && let [chunk] = &self.input.chunks(step)[..]
             && chunk.region == wanted
         {
-            let Workspace { step, stored: buffer, scratch, .. } = workspace;
-            let mut in_place = Workspace { step, chunk: &mut into[..len], stored: buffer, scratch };
-            versions.push(self.decode(chunk, &wanted, stored, &mut in_place)?);
+            let (Workspace { step, stored: buffer, scratch, .. }, missing) =
+                (workspace, MissingValues::default());
+            let mut in_place = Workspace {
+                step,
+                chunk: &mut into[..len],
+                stored: buffer,
+                scratch,
+                counted: None,
+                missing,
+            };
+            versions.push(self.decode(chunk, (&wanted, None), stored, &mut in_place)?);
         } else {
             into[..len].copy_from_slice(&self.read(step, stored, workspace, versions)?[..len]);
         }
         Ok(())
     }
 
-    /// Decodes at least the `wanted` part of one `chunk` into the workspace.
+    /// Decodes at least the `wanted` part of one `chunk` into the workspace, and adds the missing values that its
+    /// parts have in `counted`.
     fn decode(
         &self,
         chunk: &Input,
-        wanted: &Region,
+        (wanted, counted): (&Region, Option<&Region>),
         stored: Option<&mut StoredChunks>,
         workspace: &mut Workspace,
     ) -> Result<Version> {
@@ -339,7 +366,9 @@ impl Operand {
             stored: workspace.stored,
             scratch: workspace.scratch,
         };
-        Ok(self.source.read(std::slice::from_ref(chunk), buffers)?[0])
+        let read = self.source.read_and_count(std::slice::from_ref(chunk), buffers, counted)?[0];
+        workspace.missing = workspace.missing + read.missing;
+        Ok(read.version)
     }
 
     /// All stored elements of an array of a matrix.
@@ -354,6 +383,42 @@ impl Operand {
         }
         let (region, mut versions) = (&held.region, Vec::new());
         let mut elements = vec![0; region.elements() as usize * self.width];
+        let same_axes: Vec<_> = (0..region.0.len()).map(Some).collect();
+        self.each_held_chunk(held, |chunk, stored| {
+            versions.push(self.decode(chunk, (region, None), stored, workspace)?);
+            let (start, target, strides) =
+                overlap(&chunk.region, region, &same_axes, &region.shape());
+            let (from, to) =
+                (&workspace.chunk[start * self.width..], &mut elements[target * self.width..]);
+            copy_strided(from, to, self.width, &strides);
+            Ok(())
+        })?;
+        Ok(&held.decoded.get_or_init(|| (combined(versions), elements)).1)
+    }
+
+    /// Has the parts of a held concatenation count their missing values, if `step` holds the first counted element.
+    /// That decodes their chunks once more, since a formula's results do not show them.
+    fn count_held(&self, held: &Held, step: &Region, workspace: &mut Workspace) -> Result<()> {
+        let begins_here =
+            |all: &&Region| step.0.iter().zip(&all.0).all(|(own, all)| own.contains(&all.start));
+        let Some(all) = workspace.counted.filter(begins_here) else { return Ok(()) };
+        let counted =
+            if self.input.is_held { self.input.stored_region(all) } else { self.input.region(all) };
+        self.each_held_chunk(held, |chunk, stored| {
+            if chunk.region.intersect(&counted).is_none() {
+                stored.and_then(Iterator::next);
+                return Ok(());
+            }
+            self.decode(chunk, (&counted, Some(&counted)), stored, workspace).map(drop)
+        })
+    }
+
+    /// Visits each of the `held` chunks. If they were fetched, a visit takes the next of the stored ones.
+    fn each_held_chunk(
+        &self,
+        held: &Held,
+        mut visit: impl FnMut(&Input, Option<&mut StoredChunks>) -> Result<()>,
+    ) -> Result<()> {
         let fetched_now;
         let mut fetched = held.fetched.get().filter(|_| self.is_remote());
         if self.is_remote() && fetched.is_none() {
@@ -364,16 +429,7 @@ impl Operand {
         }
         let mut stored = fetched
             .and_then(|(_, bytes)| StoredChunks::parse(&mut &bytes[..], self.fetch_memory(1)?.0));
-        let same_axes: Vec<_> = (0..region.0.len()).map(Some).collect();
-        for chunk in &held.chunks {
-            versions.push(self.decode(chunk, region, stored.as_mut(), workspace)?);
-            let (start, target, strides) =
-                overlap(&chunk.region, region, &same_axes, &region.shape());
-            let (from, to) =
-                (&workspace.chunk[start * self.width..], &mut elements[target * self.width..]);
-            copy_strided(from, to, self.width, &strides);
-        }
-        Ok(&held.decoded.get_or_init(|| (combined(versions), elements)).1)
+        held.chunks.iter().try_for_each(|chunk| visit(chunk, stored.as_mut()))
     }
 
     /// The version that a held operand was read in.

@@ -101,8 +101,8 @@ impl Coverage {
     }
 
     /// The first and the last date on each axis of dates. The first is minus infinity unless the `next` coverage
-    /// begins earlier. `None` if that differs in more than its dates.
-    pub fn spans_within(&self, next: &Self) -> Option<Vec<[f64; 2]>> {
+    /// begins earlier. They are followed by the last date of that one. `None` if that differs in more than its dates.
+    pub fn spans_within(&self, next: &Self) -> Option<Vec<[f64; 3]>> {
         if self.variables.len() != next.variables.len() {
             return None;
         }
@@ -115,8 +115,12 @@ impl Coverage {
                 let (old, new) = (self.axes.get(old)?, next.axes.get(new)?);
                 let span = |axis: &CoveredAxis| axis.labels.first()?.span();
                 match span(old).zip(span(new)) {
-                    Some(([first, last], [now, _])) => {
-                        spans.push([if now < first { first } else { f64::NEG_INFINITY }, last]);
+                    Some(([first, last], [now, latest])) => {
+                        spans.push([
+                            if now < first { first } else { f64::NEG_INFINITY },
+                            last,
+                            latest,
+                        ]);
                     }
                     None if old.labels == new.labels
                         && (old.hull == new.hull || !old.labels.is_empty()) => {}

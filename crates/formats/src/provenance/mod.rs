@@ -89,11 +89,15 @@ impl Provenance {
 }
 
 /// See [`EarlierInputs::spans`], for a result with the `old` provenance and its update with the `new` one.
-fn earlier_spans(old: Option<Provenance>, new: Option<Provenance>) -> Option<Vec<[f64; 2]>> {
+fn earlier_spans(old: Option<Provenance>, new: Option<Provenance>) -> Option<Vec<[f64; 3]>> {
     let Provenance { coverage, first_coverage, .. } = old?;
     let mut spans = match coverage {
         Some(coverage) => coverage.spans_within(&new?.coverage?)?,
-        None => first_coverage?.ends().into_iter().map(|end| [f64::NEG_INFINITY, end]).collect(),
+        None => first_coverage?
+            .ends()
+            .into_iter()
+            .map(|end| [f64::NEG_INFINITY, end, f64::INFINITY])
+            .collect(),
     };
     spans.sort_by(|one, other| other[1].total_cmp(&one[1]));
     spans.dedup();

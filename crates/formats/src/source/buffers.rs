@@ -52,8 +52,8 @@ impl ReadMemory {
 pub struct InputRead {
     /// The version that was read.
     pub version: Version,
-    /// The number of missing values that were counted.
-    pub missing: u64,
+    /// The missing values that were counted.
+    pub missing: gridshift_storage::MissingValues,
 }
 
 /// What [`Source::fetch`] found of one input.

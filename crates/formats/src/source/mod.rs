@@ -144,7 +144,12 @@ pub trait Source: Send + Sync {
         _counted: Option<&Region>,
     ) -> Result<Vec<InputRead>> {
         let versions = self.read(inputs, buffers)?.into_iter();
-        Ok(versions.map(|version| InputRead { version, missing: 0 }).collect())
+        Ok(versions
+            .map(|version| InputRead {
+                version,
+                missing: gridshift_storage::MissingValues::default(),
+            })
+            .collect())
     }
 
     /// The number and the decoded size of the stored chunks behind `input`, unless it is one itself.

@@ -108,6 +108,19 @@ impl Program {
         arrays
     }
 
+    /// Whether the files show how many valid elements went into each cell: they hold the count of every
+    /// branch, or the elements themselves.
+    pub fn shows_valid_elements(&self, encoding: &Encoding) -> bool {
+        let mut arrays = 0;
+        let has_count = |branch: &Aggregation| {
+            arrays += branch.arrays(encoding).len();
+            self.outputs.contains(&(arrays - 1))
+        };
+        self.function.is_none()
+            && (!self.branches.is_empty() || self.tile_ops.is_empty())
+            && self.branches.iter().all(has_count)
+    }
+
     /// The arrays that become files.
     pub fn outputs(&self, encoding: &Encoding) -> Vec<TileArray> {
         let arrays = self.arrays(encoding);

@@ -3,7 +3,7 @@
 //! Scaling never changes the order of two elements, except that a negative scale reverses it. So
 //! quantiles are selected among keys of the *stored* elements, and only the results are scaled.
 
-use gridshift_grid::{Dtype, Encoding, Region};
+use gridshift_grid::{Dtype, Encoding};
 use num_traits::AsPrimitive;
 
 use crate::{
@@ -56,27 +56,6 @@ pub fn unpack(encoding: &Encoding, stored: &[u8], to: Dtype, into: &mut [u8]) {
         } else {
             into.copy_from_slice(bytemuck::cast_slice(values));
         }
-    }
-}
-
-/// Counts the stored elements of one variable that are NaN or masked.
-pub struct MissingCounter(ValueDecoder);
-
-impl MissingCounter {
-    /// A counter of elements with this `encoding`.
-    pub fn new(encoding: &Encoding) -> Self {
-        Self(ValueDecoder::new(encoding, false))
-    }
-
-    /// Counts those in `counted`. `elements` begins with the elements of `region`, in C order.
-    pub fn count(&self, elements: &[u8], region: &Region, counted: &Region) -> u64 {
-        let (Some(used), width) = (region.intersect(counted), self.0.element_bytes()) else {
-            return 0;
-        };
-        let valid = region
-            .runs_of(&used)
-            .map(|run| self.0.count_valid(&elements[run.start * width..run.end * width]));
-        used.elements() - valid.sum::<u64>()
     }
 }
 

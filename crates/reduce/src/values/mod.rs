@@ -4,3 +4,4 @@ pub(crate) mod decode;
 pub(crate) mod dtype;
 pub(crate) mod exclusion;
 pub(crate) mod key;
+pub(crate) mod missing;

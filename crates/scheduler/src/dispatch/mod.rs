@@ -432,6 +432,7 @@ impl DispatchRound<'_> {
             uniform_archives: record.uniform_archives.clone(),
             lister: None,
             has_untrusted_input,
+            may_be_updated: record.submission.mode == gridshift_storage::WriteMode::Update,
             tuning: self.state.tuning,
         }
     }

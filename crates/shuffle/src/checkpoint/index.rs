@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// Raise this with any change to an index, a tile's saved state, or an exchange's blocks or feedback.
-const CHECKPOINT_FORMAT: u32 = 3;
+const CHECKPOINT_FORMAT: u32 = 4;
 /// The number under which an index is encrypted. Pieces count up from 0.
 pub(super) const INDEX_NUMBER: u32 = u32::MAX;
 

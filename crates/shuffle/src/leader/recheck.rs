@@ -22,8 +22,8 @@ const SILENCE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 pub enum Question {
     /// Whether the source is still as this manifest has recorded it.
     IsUnchanged(Box<ManifestSummary>),
-    /// The [`Recount`] of these inputs, by their numbers, within this region.
-    Recount(Vec<u32>, Region),
+    /// The [`Recount`] of these inputs, by their numbers, within this region of the stage, and this one of its map.
+    Recount(Vec<u32>, Region, Region),
 }
 
 /// Asks a node to look at the source of some committed sub-shuffles. They share what requests they can.
@@ -102,8 +102,8 @@ impl Recheck {
             Question::IsUnchanged(manifest) => {
                 inputs.check_committed(manifest).await.map(|()| Recount::of(manifest))
             }
-            Question::Recount(numbers, region) => {
-                Box::pin(inputs.recount(region, numbers, !self.has_untrusted_input)).await
+            Question::Recount(numbers, region, mapped) => {
+                Box::pin(inputs.recount((region, mapped), numbers, !self.has_untrusted_input)).await
             }
         }
     }

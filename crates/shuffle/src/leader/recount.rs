@@ -7,7 +7,7 @@ use gridshift_failure::{Failure, FailureKind};
 use gridshift_grid::{Dtype, Region};
 use gridshift_plan::AbsentChunks;
 use gridshift_reduce::unpack;
-use gridshift_storage::{Manifest, ManifestSummary};
+use gridshift_storage::{Manifest, ManifestSummary, MissingValues};
 use serde::{Deserialize, Serialize};
 
 use super::{Inputs, Outcome, inputs::CONCURRENT_PROBES};
@@ -24,21 +24,28 @@ pub struct Recount {
     /// The elements of absent chunks.
     pub absent: u64,
     /// The missing [stored values](gridshift_storage::StoredCounts) behind the elements.
-    pub stored_missing: u64,
+    pub stored_missing: MissingValues,
 }
 
 impl Recount {
-    /// What `manifest` has recorded.
+    /// What `manifest` has recorded. Missing values that it has not located lie at position 0.
     pub fn of(manifest: &ManifestSummary) -> Self {
-        let stored_missing = manifest.stored.map_or(0, |own| own.missing);
+        let stored_missing = manifest.stored.map_or_else(MissingValues::default, |own| {
+            own.located.map_or([own.missing.into(), 0, 0].into(), |(_, found)| found)
+        });
         Self { valid: manifest.counts.valid, absent: manifest.absent_elements, stored_missing }
     }
 
-    fn combine(self, other: Self, operation: fn(u64, u64) -> u64) -> Self {
+    fn combine(
+        self,
+        other: Self,
+        operation: fn(u64, u64) -> u64,
+        stored_missing: MissingValues,
+    ) -> Self {
         Self {
             valid: operation(self.valid, other.valid),
             absent: operation(self.absent, other.absent),
-            stored_missing: operation(self.stored_missing, other.stored_missing),
+            stored_missing,
         }
     }
 }
@@ -48,7 +55,7 @@ impl Add for Recount {
     type Output = Self;
 
     fn add(self, other: Self) -> Self {
-        self.combine(other, u64::saturating_add)
+        self.combine(other, u64::saturating_add, self.stored_missing + other.stored_missing)
     }
 }
 
@@ -56,7 +63,7 @@ impl Sub for Recount {
     type Output = Self;
 
     fn sub(self, other: Self) -> Self {
-        self.combine(other, u64::saturating_sub)
+        self.combine(other, u64::saturating_sub, self.stored_missing - other.stored_missing)
     }
 }
 
@@ -101,21 +108,19 @@ impl Inputs<'_> {
         Ok(Some(each.try_fold(0, |sum, more| async move { Ok(sum + more) }).await?))
     }
 
-    /// Reads `inputs`, and counts their elements in `region`. Readers have decoded each of them before, so
+    /// Reads `inputs`, and counts their elements in `region`, and the missing values in the map's region `counted`.
+    /// Readers have decoded each of them before, so
     /// those of an input that `is_trusted` get no child process, which costs more than a small chunk.
     pub(super) async fn recount(
         &self,
-        region: &Region,
+        (region, counted): (&Region, &Region),
         inputs: &[u32],
         is_trusted: bool,
     ) -> Result<Recount, Outcome> {
         let absent = self.absent_elements(region, inputs.iter().copied()).await?.unwrap_or(0);
         let mut sum = Recount { absent, ..Recount::default() };
         for &number in inputs {
-            let (stored, counted) = (
-                self.task.sub_shuffle.input(number).region,
-                self.task.pipeline.mapped_region(region),
-            );
+            let (stored, counted) = (self.task.sub_shuffle.input(number).region, counted.clone());
             // In a join, the input's region has one more axis, and it holds one operand.
             let (is_joined, region) = (stored.0.len() > region.0.len(), region.clone());
             let count = move |task: &Task, read, decoded: &[u8]| {
@@ -125,7 +130,7 @@ impl Inputs<'_> {
                 let stored_missing = if is_counted {
                     task.missing_values((&stored, read, decoded), &region)
                 } else {
-                    0
+                    MissingValues::default()
                 };
                 Recount { valid, stored_missing, ..Recount::default() }
             };

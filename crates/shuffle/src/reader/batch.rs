@@ -13,6 +13,7 @@ use std::{mem, sync::Arc};
 
 use gridshift_reduce::{BlockInputs, BlockSender};
 use gridshift_runtime::{Buffer, Reservation};
+use gridshift_storage::MissingValues;
 
 use super::{
     cached_fetch::FetchedRound,
@@ -68,7 +69,7 @@ struct TileSender {
     /// The sum for those inputs, as far as no block has reported them.
     partly_filled: PartlyFilledHashes,
     /// Likewise for [`ReadSummary::missing`].
-    missing: u64,
+    missing: MissingValues,
 }
 
 impl Batch {
@@ -123,7 +124,7 @@ impl Batch {
             let partly_filled = self.round.partly_filled(present);
             for (index, tile) in run.tiles.clone().zip(senders) {
                 tile.partly_filled = tile.partly_filled + partly_filled;
-                tile.missing += self.round.missing(present, index);
+                tile.missing = tile.missing + self.round.missing(present, index);
                 tile.version_hashes = tile.version_hashes.wrapping_add(hashes);
                 tile.sender(context, index).add(&chunks);
             }

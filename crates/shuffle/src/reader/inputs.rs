@@ -108,7 +108,7 @@ impl BatchInputs {
     pub fn wanted(&self, context: &ReaderContext, inputs: &[Input]) -> Wanted {
         // All that is selected of an input is hashed or counted, though a repair sends less of it.
         let needs_selected = self.is_repair
-            && (context.attempt.task.counts_stored_values()
+            && (context.attempt.counts_missing_values()
                 || inputs.iter().any(|input| context.source.is_partly_filled(input)));
         if needs_selected {
             (&context.sub_shuffle().region()).into()

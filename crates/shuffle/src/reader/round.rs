@@ -7,6 +7,7 @@ use gridshift_formats::ReadBuffers;
 use gridshift_grid::Input;
 use gridshift_reduce::Chunk;
 use gridshift_runtime::{Buffer, Reservation};
+use gridshift_storage::MissingValues;
 use gridshift_timing::{Activity, during};
 
 use super::{cached_fetch::FetchedRound, context::ReaderContext, inputs::BatchInputs};
@@ -21,7 +22,7 @@ pub(super) struct RoundBuffer {
     /// The further hashes of each of those inputs.
     partly_filled: Vec<PartlyFilledHashes>,
     /// The first tile and the missing values of each of those inputs. Empty unless the task counts them.
-    missing: Vec<(Option<u32>, u64)>,
+    missing: Vec<(Option<u32>, MissingValues)>,
     /// The elements of the round's chunks. If chunks are fetched straight into place, this is the
     /// fetch's buffer, and `None` between rounds.
     elements: Option<Buffer>,
@@ -65,7 +66,7 @@ impl RoundBuffer {
         let is_partly_filled: Vec<_> =
             inputs.iter().map(|input| context.source.is_partly_filled(input)).collect();
         let task = &context.attempt.task;
-        let counted = task.counts_stored_values().then(|| task.sub_shuffle.region());
+        let counted = context.attempt.counts_missing_values().then(|| task.sub_shuffle.region());
         let wanted = batch.wanted(context, &inputs);
         let mapped = counted.as_ref().map(|region| task.pipeline.mapped_region(region));
         let buffers = ReadBuffers {
@@ -151,9 +152,9 @@ impl RoundBuffer {
     }
 
     /// The missing values of those inputs at the `present` positions whose first tile is `tile`.
-    pub fn missing(&self, present: &[u32], tile: u32) -> u64 {
+    pub fn missing(&self, present: &[u32], tile: u32) -> MissingValues {
         let each = present.iter().map_while(|&at| self.missing.get(at as usize - self.first));
-        each.filter(|(first, _)| *first == Some(tile)).map(|(_, missing)| missing).sum()
+        each.filter(|(first, _)| *first == Some(tile)).map(|(_, missing)| *missing).sum()
     }
 
     /// The chunks at the `present` positions, and the sum of the hashes of their versions.

@@ -98,6 +98,7 @@ pub use self::{
         manifest::{
             Costs, Counts, KeptFrom, Manifest, ManifestSummary, ResultFile, Staged, StoredCounts,
         },
+        missing_values::MissingValues,
         versions::{ANSWERS_VERSION, RESULT_FORMAT},
     },
     renamed_chunks::chunks_digest,

@@ -14,7 +14,7 @@ use gridshift_plan::{Origin, PhysicalPlan, Stage, SubShuffle, split_qualified_na
 use gridshift_storage::InputCounts;
 
 /// The span that holds all dates.
-const ALL_DATES: [f64; 2] = [f64::NEG_INFINITY, f64::INFINITY];
+const ALL_DATES: [f64; 3] = [f64::NEG_INFINITY, f64::INFINITY, f64::INFINITY];
 
 /// A sub-shuffle of the update that has steps which the result has read.
 pub(super) struct Overlap {
@@ -67,10 +67,16 @@ fn elements_of(old: &InputCounts) -> u64 {
     old.stored.map_or(old.counts.planned, |stored| stored.elements)
 }
 
-/// The sub-shuffles of `stage` that have steps from the `first` date to the `last`. Those of a stage without
-/// dates all have.
-fn overlaps(plan: &PhysicalPlan, stage: usize, [first, last]: [f64; 2]) -> Vec<Overlap> {
+/// The sub-shuffles of `stage` that have steps from the `first` date to `lag` steps after the `last`. Those of a
+/// stage without dates all have.
+fn overlaps(
+    plan: &PhysicalPlan,
+    stage: usize,
+    [first, last, _]: [f64; 3],
+    lag: u64,
+) -> Vec<Overlap> {
     let [start, end] = [first - 1.0, last].map(|date| plan.stages()[stage].first_step_after(date));
+    let end = end.map(|(axis, step)| (axis, step + lag));
     let overlap = |sub_shuffle: SubShuffle| {
         let (all, mut added) = (sub_shuffle.region(), Vec::new());
         let mut shared = all.clone();
@@ -90,6 +96,13 @@ fn overlaps(plan: &PhysicalPlan, stage: usize, [first, last]: [f64; 2]) -> Vec<O
     };
     let all = (0..plan.sub_shuffles()).map(|index| plan.sub_shuffle(index));
     all.filter(|own| own.stage == stage).filter_map(overlap).collect()
+}
+
+/// `span` with each number of steps by which `stage` may reach beyond the last date that it reads, as after a `shift`.
+fn with_lags(stage: &Stage, span: [f64; 3]) -> impl Iterator<Item = ([f64; 3], u64)> {
+    let lag =
+        stage.first_step_after(span[2]).map(|(axis, step)| stage.selection.0[axis].end - step);
+    lag.into_iter().chain([0]).map(move |lag| (span, lag))
 }
 
 /// Takes the sub-shuffles from `old` that have read the elements of the `new` ones of one `stage`. Two match if
@@ -149,8 +162,9 @@ pub(super) fn all_matches(plan: &PhysicalPlan, earlier: EarlierInputs) -> Vec<Ma
         let names = source_variables(&plan.stages()[stage]);
         match &spans {
             Some(spans) if !names.is_empty() => {
-                for &span in spans.iter().chain(spans.is_empty().then_some(&ALL_DATES)) {
-                    let mut new = overlaps(plan, stage, span);
+                let spans = spans.iter().chain(spans.is_empty().then_some(&ALL_DATES));
+                for (span, lag) in spans.flat_map(|&span| with_lags(&plan.stages()[stage], span)) {
+                    let mut new = overlaps(plan, stage, span, lag);
                     let exact = all.iter().filter(|found: &&Match| found.is_exact);
                     let known: BTreeSet<_> = exact
                         .flat_map(|found| &found.new)
@@ -162,7 +176,7 @@ pub(super) fn all_matches(plan: &PhysicalPlan, earlier: EarlierInputs) -> Vec<Ma
                 }
             }
             None if variables.iter().any(|name| names.contains(&name.as_str())) => {
-                all.extend(overlaps(plan, stage, ALL_DATES).into_iter().map(|own| {
+                all.extend(overlaps(plan, stage, ALL_DATES, 0).into_iter().map(|own| {
                     let old = old.iter().filter(|old| own.may_be_renamed(old)).cloned().collect();
                     Match { stage, old, new: vec![own], is_exact: false }
                 }));

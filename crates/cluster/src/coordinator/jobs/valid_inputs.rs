@@ -9,11 +9,15 @@ use std::{slice, sync::atomic::AtomicUsize};
 use futures::{StreamExt, TryStreamExt, stream};
 use gridshift_failure::{Failure, FailureKind};
 use gridshift_formats::EarlierInputs;
-use gridshift_grid::index::total;
-use gridshift_plan::{Pipeline, Reader, Stage};
+use gridshift_grid::{
+    Region,
+    index::{length, total},
+};
+use gridshift_plan::{Pipeline, PipelineInput, Reader, Stage};
+use gridshift_reduce::MissingCounter;
 use gridshift_scheduler::Job;
 use gridshift_shuffle::{Question, Recount};
-use gridshift_storage::{InputCounts, ManifestSummary};
+use gridshift_storage::{InputCounts, ManifestSummary, MissingValues};
 
 use super::{
     FinalCheck,
@@ -92,8 +96,8 @@ impl InputComparison<'_> {
         (format!("`{:.200}`", variables.join("` or `")), steps)
     }
 
-    fn describe_fall(&self, had: u64, now: u64) -> String {
-        let ((name, steps), fewer) = (self.names(), had - now);
+    fn describe_fall(&self, had: u64, fewer: u64) -> String {
+        let (name, steps) = self.names();
         format!("{name} had {had} valid values for {steps}, of which {fewer} are missing now")
     }
 
@@ -125,7 +129,7 @@ impl InputComparison<'_> {
             now = self.count_shared_steps().await?;
         }
         if now.valid < valid {
-            return Ok(Some(self.describe_fall(valid, now.valid)));
+            return Ok(Some(self.describe_fall(valid, valid - now.valid)));
         }
         Ok((now.absent > absent).then(|| {
             let ((name, steps), more) = (self.names(), now.absent - absent);
@@ -133,40 +137,78 @@ impl InputComparison<'_> {
         }))
     }
 
-    /// Compares the source's own values, where the tiles' counts do not show them.
+    /// Compares the source's own values, whose number or places the tiles' counts do not show.
     async fn lost_stored_values(&mut self) -> Result<Option<String>, Failure> {
         let (Match { old, new, is_exact, .. }, pipeline) = (self.found, &self.stage.pipeline);
         let before: Option<Vec<_>> = old.iter().map(|own| own.stored).collect();
         let before = before.filter(|_| *is_exact).map(|all| {
             (total(all.iter().map(|own| own.valid)), total(all.iter().map(|own| own.missing)))
         });
-        let is_counted = new.iter().any(|own| pipeline.counts_stored_values(&own.sub_shuffle));
-        if !is_counted || before.is_none() && !pipeline.may_hide_missing() {
-            return Ok(None);
-        }
-        let values = total(new.iter().map(|own| pipeline.stored_values(&own.shared)));
-        // Both must hold, since the last day of a daily maximum can grow, and a request can drop an operand.
-        let may_be_loss = |missing: u64| {
-            before.map_or(missing > 0, |before| {
-                missing > before.1 && values.saturating_sub(missing) < before.0
-            })
+        let located = self.located_before();
+        let needs_comparison = if before.is_some() {
+            located.is_some() && pipeline.program.arguments() == 1
+                || new.iter().any(|own| pipeline.counts_stored_values(&own.sub_shuffle))
+        } else {
+            pipeline.may_hide_missing()
+                || !is_exact && !pipeline.program.shows_valid_elements(&pipeline.encoding())
         };
-        let at_most =
-            new.iter().map(|own| self.manifest(own).stored.map_or(values, |own| own.missing));
-        if !may_be_loss(total(at_most)) || self.has_same_inputs().await? {
+        let (had, lacked) = before.unwrap_or_default();
+        let may_be_loss = |missing: MissingValues| {
+            missing.count > lacked || located.is_some_and(|then| !missing.may_be_among(then))
+        };
+        let manifests = new.iter().map(|own| self.manifest(own));
+        let is_known = manifests.clone().all(|own| self.has_all_counts(own));
+        let at_most = manifests.map(|own| Recount::of(own).stored_missing).sum();
+        if !needs_comparison || is_known && !may_be_loss(at_most) || self.has_same_inputs().await? {
             return Ok(None);
         }
-        let missing = self.count_shared_steps().await?.stored_missing;
-        Ok(may_be_loss(missing).then(|| {
-            if let Some((valid, _)) = before {
-                return self.describe_fall(valid, values.saturating_sub(missing));
-            }
-            let (name, steps) = self.names();
-            format!(
-                "{name} lacks {missing} values for {steps}, which the request hides. The result has no count of the \
+        let grown = self.count_growth_of_fold(had.saturating_add(lacked)).await?;
+        let missing = self.count_shared_steps().await?.stored_missing - grown;
+        let ((name, steps), count) = (self.names(), missing.count);
+        Ok(may_be_loss(missing).then(|| match before {
+            Some(_) if count > lacked => self.describe_fall(had, count - lacked),
+            Some(_) => format!("{name} lacks values for {steps} that it had, though it has gained others"),
+            None => format!(
+                "{name} lacks {count} values for {steps}, which the request hides. The result has no count of the \
                  same values, so it may have had those"
-            )
+            ),
         }))
+    }
+
+    /// Where the result's input had missing values, in the positions of the update, if that was recorded.
+    fn located_before(&self) -> Option<MissingValues> {
+        let Match { old, new, is_exact, .. } = self.found;
+        let (origin, _) = old.first()?.stored?.located.filter(|_| *is_exact)?;
+        let found: MissingValues =
+            old.iter().map(|own| Some(own.stored?.located?.1)).sum::<Option<_>>()?;
+        let shared = self.stage.pipeline.mapped_region(&new.first()?.shared);
+        Some(found.moved(origin, MissingCounter::position(&shared)))
+    }
+
+    /// Whether `manifest` tells as much of its missing values as the result does.
+    fn has_all_counts(&self, manifest: &ManifestSummary) -> bool {
+        manifest.stored.is_some_and(|own| own.located.is_some() || self.located_before().is_none())
+    }
+
+    /// The missing values in the steps that the last shared period of a fold has gained, such as the new hours of
+    /// a daily maximum. The result has read so many `values`.
+    async fn count_growth_of_fold(&self, values: u64) -> Result<MissingValues, Failure> {
+        let (new, pipeline) = (&self.found.new, &self.stage.pipeline);
+        let Some(last) = new.last().filter(|_| pipeline.fold().is_some()) else {
+            return Ok(MissingValues::default());
+        };
+        let mut period = last.shared.clone();
+        period.0[0].start = period.0[0].end - 1;
+        let mut grown = pipeline.mapped_region(&period);
+        let (steps, now) =
+            (length(&grown.0[0]), total(new.iter().map(|own| pipeline.stored_values(&own.shared))));
+        let more =
+            now.saturating_sub(values) / (pipeline.stored_values(&period) / steps.max(1)).max(1);
+        if values == 0 || !(1..steps).contains(&more) {
+            return Ok(MissingValues::default());
+        }
+        grown.0[0].start = grown.0[0].end - more;
+        Ok(self.recount(last, &period, &grown).await?.stored_missing)
     }
 
     /// Whether the match is of one sub-shuffle, whose input chunks are still those that the result has read.
@@ -205,26 +247,38 @@ impl InputComparison<'_> {
 
     /// Counts the shared steps of one sub-shuffle. If its manifest has all counts, the smaller part is read.
     async fn count(&self, own: &Overlap) -> Result<Recount, Failure> {
-        let (Overlap { sub_shuffle, shared, added }, manifest) = (own, self.manifest(own));
-        let reads_added = manifest.stored.is_some() && own.added_elements() <= shared.elements();
-        let at_once = (RECOUNTED_ELEMENTS / sub_shuffle.largest_input_elements().max(1))
-            .clamp(1, MAX_RECOUNTED_INPUTS);
-        let (mut counted, turn) = (Recount::default(), &AtomicUsize::default());
-        for region in if reads_added { &added[..] } else { slice::from_ref(shared) } {
-            let inputs = (0..sub_shuffle.inputs())
-                .filter(|&input| sub_shuffle.input(input).region.intersect(region).is_some());
-            let counts = stream::iter(inputs).chunks(at_once as usize).map(|inputs| {
-                self.check.check(
-                    self.job,
-                    manifest.sub_shuffle,
-                    Question::Recount(inputs, region.clone()),
-                    turn,
-                )
-            });
-            let add = |sum, more| async move { Ok(sum + more) };
-            counted = counts.buffered(CONCURRENT_CHECKS).try_fold(counted, add).await?;
+        let (manifest, pipeline) = (self.manifest(own), &self.stage.pipeline);
+        // The parts of a concatenation also count what a selection leaves out between two steps of one chunk.
+        let has_gaps =
+            |input: &PipelineInput| input.view.is_some() && input.parts_may_hide_missing();
+        let reads_added = self.has_all_counts(manifest)
+            && own.added_elements() <= own.shared.elements()
+            && (own.added.is_empty() || !pipeline.inputs().iter().any(has_gaps));
+        let mut counted = Recount::default();
+        for region in if reads_added { &own.added[..] } else { slice::from_ref(&own.shared) } {
+            counted = counted + self.recount(own, region, &pipeline.mapped_region(region)).await?;
         }
         Ok(if reads_added { Recount::of(manifest) - counted } else { counted })
+    }
+
+    /// Has nodes read a `region` of one sub-shuffle again, and count the missing values in the map's region `mapped`.
+    async fn recount(
+        &self,
+        own: &Overlap,
+        region: &Region,
+        mapped: &Region,
+    ) -> Result<Recount, Failure> {
+        let (sub_shuffle, turn) = (&own.sub_shuffle, &AtomicUsize::default());
+        let at_once = (RECOUNTED_ELEMENTS / sub_shuffle.largest_input_elements().max(1))
+            .clamp(1, MAX_RECOUNTED_INPUTS);
+        let inputs = (0..sub_shuffle.inputs())
+            .filter(|&input| sub_shuffle.input(input).region.intersect(region).is_some());
+        let counts = stream::iter(inputs).chunks(at_once as usize).map(|inputs| {
+            let question = Question::Recount(inputs, region.clone(), mapped.clone());
+            self.check.check(self.job, sub_shuffle.index, question, turn)
+        });
+        let add = |sum, more| async move { Ok(sum + more) };
+        counts.buffered(CONCURRENT_CHECKS).try_fold(Recount::default(), add).await
     }
 }
 

@@ -63,9 +63,10 @@ pub struct UpdateComparison {
 pub struct EarlierInputs {
     /// The result's committed sub-shuffles, in order.
     pub sub_shuffles: Vec<InputCounts>,
-    /// The first and the last date that the result has read on each axis, in seconds since 1970. `None` if the
+    /// The first and the last date that the result has read on each axis, and the last that the update reads, in
+    /// seconds since 1970. `None` if the
     /// update reads other variables or places, so that their counts cannot be compared.
-    pub spans: Option<Vec<[f64; 2]>>,
+    pub spans: Option<Vec<[f64; 3]>>,
     /// The names of the variables that the result has read.
     pub variables: Vec<String>,
 }

@@ -140,6 +140,9 @@ pub struct StoredCounts {
     pub valid: u64,
     /// The other values.
     pub missing: u64,
+    /// The position of the region's first element, and where the missing values lie, if readers have looked.
+    #[serde(default)]
+    pub located: Option<(u64, super::missing_values::MissingValues)>,
 }
 
 /// The number of input elements, counted at each step of a sub-shuffle.

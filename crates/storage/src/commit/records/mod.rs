@@ -7,4 +7,5 @@ mod first_format;
 pub(crate) mod layout;
 pub(crate) mod limits;
 pub(crate) mod manifest;
+pub(crate) mod missing_values;
 pub(crate) mod versions;
