@@ -82,7 +82,7 @@ impl Conditions {
     ) -> Transfer<'a> {
         let trickles = rand::random_bool(self.trickle_share);
         let mb_s = if trickles { Some(self.trickle_mb_s) } else { self.connection_mb_s };
-        Transfer { stall, bytes_per_s: mb_s.map(|mb_s| mb_s * 1e6), links: links.into() }
+        Transfer { stall, trickles, bytes_per_s: mb_s.map(|mb_s| mb_s * 1e6), links: links.into() }
     }
 }
 
@@ -122,6 +122,8 @@ impl Limit {
 #[derive(Default)]
 pub struct Transfer<'a> {
     stall: Option<Duration>,
+    /// A body that trickles comes packet by packet, and so has no gaps.
+    trickles: bool,
     bytes_per_s: Option<f64>,
     links: Vec<&'a Limit>,
 }
@@ -135,7 +137,8 @@ impl Transfer<'_> {
     ) -> Result<()> {
         let began = Instant::now();
         while let rest @ [_, ..] = body.fill_buf().await? {
-            let len = rest.len().min(if self.stall.is_some() { PACKET_BYTES } else { PIECE_BYTES });
+            let is_by_packet = self.stall.is_some() || self.trickles;
+            let len = rest.len().min(if is_by_packet { PACKET_BYTES } else { PIECE_BYTES });
             let total = *sent_bytes + len;
             let on_links = self.links.iter().filter_map(|link| link.reserve(len));
             let on_connection = self.bytes_per_s.map(|rate| total as f64 / rate);
