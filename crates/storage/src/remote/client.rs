@@ -25,6 +25,8 @@ const THROTTLE_TIMEOUT: Duration = Duration::from_secs(3);
 /// For how long a store may serve nothing and ask for patience by `Retry-After`. That is enough for a
 /// limit on the requests in a minute, and less than a job waits for a silent store.
 const MAX_RETRY_AFTER: Duration = Duration::from_secs(90);
+/// A node lives long, so it tries a store again after this time, whatever it was told.
+const MAX_PAUSE: Duration = Duration::from_hours(1);
 
 tokio::task_local! {
     static MAY_REPEAT: bool;
@@ -76,7 +78,7 @@ impl HedgingClient {
             let reply = hedging.race(step, 0, copy, |_| true).await?;
             let is_refused = is_slow_down(reply.status());
             window.record_answer(sent, is_refused);
-            let told = retry_after(&reply).map(|wait| Instant::now() + wait);
+            let told = retry_after(&reply).map(|wait| Instant::now() + wait.min(MAX_PAUSE));
             {
                 let mut refusals = self.refusals.lock();
                 if !is_refused {

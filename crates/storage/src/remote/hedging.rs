@@ -106,7 +106,8 @@ impl Hedging {
             let (began, answer) = (Instant::now(), send());
             async move { (answer.await, began.elapsed(), is_repeat) }
         };
-        let cost = (REQUEST_BYTES + bytes) as f64;
+        // The debt for a copy of gigabytes would stop all repeats for hours.
+        let cost = ((REQUEST_BYTES + bytes) as f64).min(BUDGET_BYTES[1]);
         let (mut copies, mut is_answered) = (FuturesUnordered::from_iter([timed(false)]), false);
         loop {
             let may_repeat = !is_answered && copies.len() < MAX_COPIES;
