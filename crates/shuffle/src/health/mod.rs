@@ -12,7 +12,7 @@ mod throughput;
 pub(crate) use self::{
     busy_clock::{BusyClock, BusyGuard, Work},
     link_clocks::LinkClocks,
-    stragglers::{Delay, Pace, lower_median},
+    stragglers::{Delay, FAR_SLOWER, Pace, lower_median},
     suspects::Suspects,
     throughput::{RelativeThroughput, ThroughputEstimate},
 };

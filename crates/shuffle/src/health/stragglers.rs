@@ -12,7 +12,7 @@
 //! | Work | Doing it again takes | So it is taken away |
 //! |---|---|---|
 //! | not yet assigned | nothing | as soon as the member [is behind](Pace::is_behind) |
-//! | a batch | an idle core's time for one batch | once its [`Delay`] is longer than that |
+//! | a batch | an idle core's time for one batch | once its [`Delay`] is longer than that, or its reader's rate shows that it will be |
 //! | the member's shards | all that the median member has worked so far | [likewise](Pace::is_late) |
 //!
 //! This is the [ski rental](https://en.wikipedia.org/wiki/Ski_rental_problem) strategy: a wrong
@@ -28,6 +28,8 @@ use super::RelativeThroughput;
 
 /// Healthy machines differ by up to this factor (journal 033), so only what lies beyond is a delay.
 const TOLERATED_SLOWNESS: u32 = 2;
+/// A reader whose rate is lower than others' by this factor is slow for a reason, and not by chance.
+pub(crate) const FAR_SLOWER: f64 = 3.0;
 /// An owner is behind once it has been busy this many times as long as the median member.
 const BEHIND_FACTOR: f64 = 1.25;
 /// Shards that have nearly all their input are awaited for this many times as long as a repeat takes.

@@ -137,6 +137,13 @@ impl MemberState {
             .then(|| f64::from(batches) / time.as_secs_f64())
     }
 
+    /// The most batches a second that it can be reading: as if those that it has were read by now.
+    pub fn max_read_rate(&self) -> Option<f64> {
+        let (batches, time) = self.reads;
+        let batches = f64::from(batches) + self.batches_being_read() as f64;
+        (batches > 0.0 && !time.is_zero()).then(|| batches / time.as_secs_f64())
+    }
+
     /// The round since which it follows the routing table of this `version`, if it does.
     pub fn follows_since(&self, version: u64) -> Option<u64> {
         (self.report.as_ref()?.routes_version == version).then_some(self.routes_round)

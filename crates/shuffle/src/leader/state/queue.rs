@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use gridshift_runtime::NodeId;
+use tokio::time::Instant;
 
 use crate::wire::BatchSet;
 
@@ -22,6 +23,8 @@ pub(super) struct BatchQueue {
     repeats: BTreeSet<u32>,
     /// The last delivery of each batch, by its number.
     deliveries: BTreeMap<u32, Delivery>,
+    /// Since when readers have asked while batches waited here, and none has got any.
+    pub unclaimed_since: Option<Instant>,
 }
 
 impl BatchQueue {

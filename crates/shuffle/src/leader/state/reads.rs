@@ -1,12 +1,12 @@
 //! Assigning the queued batches to readers.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use gridshift_runtime::NodeId;
 use tokio::time::Instant;
 
 use super::{Leader, members::MemberState};
-use crate::wire::ReadRequest;
+use crate::{health::FAR_SLOWER, wire::ReadRequest};
 
 impl Leader {
     /// Whether the owner at `node` has more frames on their way to it than the others. All owners
@@ -30,12 +30,15 @@ impl Leader {
             && lags.is_some_and(|(lag, max_lag)| lag > max_lag + repeats as f64)
     }
 
-    /// How many more batches `member` should get now.
+    /// How many more batches `member` should get now, when no reader has taken any for the time `unclaimed`.
     ///
     /// A reader that is slower than the mean holds no more than its share, by its speed, of all the
     /// batches that are left, and any other twice its share by its cores. So the last batches of slow
     /// and fast readers end together, and none waits behind another while cores are idle.
-    fn batches_due(&self, member: &MemberState) -> usize {
+    ///
+    /// A far slower reader gets no batch that the others would finish sooner (journal 4203). They may
+    /// have reasons to take none, so it waits for them only as long as the batch would take it.
+    fn batches_due(&self, member: &MemberState, unclaimed: Duration) -> usize {
         // An owner that is behind leaves the reading to the others, if there are any.
         let rests = member.pace.was_behind && self.summary.has_punctual_reader;
         let Some(report) = member.report.as_ref().filter(|_| member.may_read() && !rests) else {
@@ -48,9 +51,19 @@ impl Leader {
         let wanted = (u64::from(report.wants_reads) * report.throughput.percent()).div_ceil(100);
         let left = (self.queue.len() + self.summary.batches_being_read) as f64;
         let core_share = f64::from(report.threads) / f64::from(self.summary.cores.max(1));
-        let speed_share = member.read_rate().map(|rate| rate / self.summary.read_rate);
+        let slow_rate = core_share * self.summary.read_rate / FAR_SLOWER;
+        let rate = member.read_rate().or(member.max_read_rate().filter(|&rate| rate < slow_rate));
+        let speed_share = rate.map(|rate| rate / self.summary.read_rate);
         let share = speed_share.filter(|&share| share < core_share).unwrap_or(2.0 * core_share);
-        let by_speed = ((left * share) as u64).max(report.threads.into());
+        let is_far_slower = rate.is_some_and(|rate| {
+            rate < slow_rate && unclaimed.as_secs_f64() * rate < f64::from(report.threads)
+        });
+        let by_speed = if is_far_slower {
+            // The others end after what is left, and the time of one more batch on each core.
+            ((left + f64::from(self.summary.cores)) * share) as u64
+        } else {
+            ((left * share) as u64).max(report.threads.into())
+        };
         let fair_share = self.queue.len().div_ceil(self.summary.active.max(1));
         (wanted.min(by_speed) as usize).saturating_sub(report.reading.len()).min(fair_share)
     }
@@ -60,15 +73,17 @@ impl Leader {
     /// head of the queue, and otherwise steals the first. So a slow holder keeps nobody waiting.
     pub(super) fn assign_reads(&mut self, now: Instant, node: NodeId) -> Vec<ReadRequest> {
         if self.queue.is_empty() {
+            self.queue.unclaimed_since = None;
             return Vec::new();
         }
+        let unclaimed = now - *self.queue.unclaimed_since.get_or_insert(now);
         self.round.idle_since = now;
         let has_backlog = self.has_backlog(node);
         self.members.get_mut(node).into_iter().for_each(|member| member.has_backlog = has_backlog);
         let Some(member) = self.members.get(node).filter(|_| !has_backlog) else {
             return Vec::new();
         };
-        let due = self.batches_due(member);
+        let due = self.batches_due(member, unclaimed);
         let wanted = member.report.as_ref().map_or(0, |report| report.wants_reads as usize);
         // All readers together ask for about half of this, so the batches keep roughly their order.
         let near = if self.batch_homes.is_empty() { 0 } else { 2 * self.summary.active * wanted };
@@ -82,6 +97,7 @@ impl Leader {
         if let Some(member) = self.members.get_mut(node) {
             member.in_hand.extend(batches.iter().map(|&batch| (batch, now)));
         }
+        self.queue.unclaimed_since.take_if(|_| !batches.is_empty());
         self.summary.batches_being_read += batches.len();
         batches.into_iter().map(|batch| self.read_request(node, batch)).collect()
     }

@@ -13,7 +13,8 @@ use super::{
 };
 use crate::{
     Wait,
-    health::{Delay, Pace, RelativeThroughput, lower_median},
+    health::{Delay, FAR_SLOWER, Pace, RelativeThroughput, lower_median},
+    wire::Report,
 };
 
 /// One of only two owners keeps its shards through a delay of this many peer timeouts.
@@ -198,7 +199,11 @@ impl Leader {
         let Some(repeat_time) = self.summary.service_time().or(self.members.mean_read_time) else {
             return;
         };
-        let min_delay = self.timeouts.peer();
+        let (min_delay, report_interval) = (self.timeouts.peer(), self.timeouts.report_interval());
+        let idle = self.members.active().filter(|member| member.batches_being_read() == 0);
+        let idle_rates = idle.filter_map(MemberState::read_rate).map(f64::to_bits);
+        // The bits of positive floats sort as the floats do.
+        let idle_rate = f64::from_bits(lower_median(idle_rates));
         for member in self.members.all_mut() {
             // While most readers still deliver, a second one would wait for the same owners (journal 2121).
             let awaits_owners = member
@@ -213,6 +218,9 @@ impl Leader {
                 let awaited =
                     busiest_owner.filter(|&(_, id)| awaits_owners && id != member.peer.id);
                 member.read_delay.add(passed, awaited.map_or(worked, |(busy, _)| busy.max(worked)));
+                if have_most_read && has_slow_link(member, idle_rate, report_interval) {
+                    member.overdue = member.overdue.max(Some(Overdue::Unread));
+                }
                 if member.is_overdue() || member.read_delay.justifies_repeat(repeat_time, min_delay)
                 {
                     let overdue = if have_most_delivered { Overdue::All } else { Overdue::Unread };
@@ -230,6 +238,18 @@ impl Leader {
         }
         member.pace.estimate(self.baseline.usual, self.timeouts.report_interval())
     }
+}
+
+/// Whether `member` waits for the store, and gets its batches so slowly that a reader with the `idle_rate`
+/// would have them sooner, although handing them over may take a `report_interval` (journal 4203).
+fn has_slow_link(member: &MemberState, idle_rate: f64, report_interval: Duration) -> bool {
+    let awaits_store = |report: &Report| report.waiting_for == Some(Wait::Store);
+    let rate = member.max_read_rate().filter(|_| member.report.as_ref().is_some_and(awaits_store));
+    let batches = member.batches_being_read() as f64;
+    rate.is_some_and(|rate| {
+        FAR_SLOWER * rate < idle_rate
+            && batches / rate > batches / idle_rate + report_interval.as_secs_f64()
+    })
 }
 
 fn cores(member: &MemberState) -> Option<u32> {

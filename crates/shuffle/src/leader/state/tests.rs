@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use super::{Leader, LeaderAction, ShardSize};
 use crate::{
-    ShardSpace,
+    ShardSpace, Wait,
     health::{RelativeThroughput, Suspects},
     receipts::Receipt,
     wire::{BatchSet, Inventory, MissingBatches, PollLeader, Report},
@@ -239,6 +239,35 @@ fn a_stalled_readers_batches_are_repeated_side_by_side_after_one_batchs_time() {
     };
     let (stalled, quiet) = (steps(true), steps(false));
     assert!(stalled <= quiet + 3 * FASTEST_STEPS, "{stalled} steps, and {quiet} without the stall");
+}
+
+#[test]
+fn readers_with_slow_links_do_not_hold_the_last_batches() {
+    for slow_steps in [5 * FASTEST_STEPS, 12 * FASTEST_STEPS, 60 * FASTEST_STEPS] {
+        let mut gang = ModelGang::new();
+        for member in gang.members.iter_mut().step_by(4) {
+            (member.steps_per_batch, member.report.waiting_for) = (slow_steps, Some(Wait::Store));
+            member.report.wants_reads = 2;
+        }
+        gang.run_until(|gang| gang.have_reads_ended);
+        let rate: f64 = gang.members.iter().map(|member| 1.0 / member.steps_per_batch as f64).sum();
+        let (steps, ideal) = (gang.steps, (f64::from(BATCHES) / rate) as u64);
+        // A last batch and its repeat may each fall to the slowest of the others, and reports take time.
+        assert!(steps <= ideal + 5 * FASTEST_STEPS, "{steps} steps, and ideally {ideal}");
+        assert!(gang.reads <= BATCHES + BATCHES / 50, "{} reads", gang.reads);
+    }
+}
+
+#[test]
+fn a_slow_reader_gets_the_last_batches_if_no_other_takes_them() {
+    let mut gang = ModelGang::new();
+    gang.members[1].steps_per_batch = 8 * FASTEST_STEPS;
+    gang.run_until(|gang| gang.leader.queue.len() < 600 && gang.reads > 0);
+    gang.members.iter_mut().for_each(|member| member.report.wants_reads = 0);
+    gang.members[1].report.wants_reads = 4;
+    let last: BatchSet = gang.leader.queue.front().iter().copied().take(1).collect();
+    gang.leader.queue.retain(&last);
+    gang.run_until(|gang| gang.members[1].assigned.iter().any(|&batch| last.contains(batch)));
 }
 
 #[test]
