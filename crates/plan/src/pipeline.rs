@@ -462,6 +462,13 @@ impl InputAxis {
         }
     }
 
+    /// Shortens the first and the last chunk to `indices`, which must overlap both.
+    pub(crate) fn clip(&mut self, indices: &Range<u64>) {
+        let kept = indices.start.saturating_sub(self.origin)..indices.end - self.origin;
+        self.chunks = self.chunks.clipped(&kept).window(&(0..self.chunks.count()));
+        self.origin += kept.start;
+    }
+
     /// The indices that the axis's chunks store, and those chunks, counted from the first index.
     pub(crate) fn into_chunks(self) -> (Range<u64>, AxisChunks) {
         (self.origin..self.origin + self.chunks.extent(), self.chunks)

@@ -152,6 +152,11 @@ impl ResultDescription {
         disk_bytes(self.encoded_bytes() as u64 + 8) + version_bytes.next_multiple_of(BLOCK_BYTES)
     }
 
+    /// About how many elements are decoded to compute the result.
+    pub fn decoded_elements(&self) -> u64 {
+        self.sub_shuffle.decoded_elements()
+    }
+
     /// The number of input chunks that the result is made from.
     pub fn inputs(&self) -> u32 {
         self.sub_shuffle.inputs()
@@ -200,6 +205,28 @@ impl ResultDescription {
         if let Some(smallest) = enough.min_by_key(|&at| candidates[at].values()) {
             return Some(vec![smallest]);
         }
+        let (chosen, uncovered) = self.take_from(candidates)?;
+        uncovered.is_empty().then_some(chosen)
+    }
+
+    /// Regions of the source that together hold each cell of which the `candidates` lack some value.
+    /// `None` if there are too many to list.
+    pub fn regions_missing_from(&self, candidates: &[&Self]) -> Option<Vec<Region>> {
+        let mut regions = Vec::new();
+        for cells in self.take_from(candidates)?.1 {
+            let region = self.sub_shuffle.region_of(&cells);
+            regions.extend((!regions.contains(&region)).then_some(region));
+        }
+        Some(regions)
+    }
+
+    /// The source elements that the result is made from.
+    pub fn region(&self) -> Region {
+        self.sub_shuffle.region()
+    }
+
+    /// The indices of the `candidates` that each add some value, and boxes of the cells that still lack one.
+    fn take_from(&self, candidates: &[&Self]) -> Option<(Vec<usize>, Vec<Region>)> {
         let mut uncovered = vec![vec![self.sub_shuffle.cells()]; self.statistics.len()];
         let mut chosen = Vec::new();
         for (at, candidate) in candidates.iter().enumerate() {
@@ -218,10 +245,10 @@ impl ResultDescription {
                 return None;
             }
             if uncovered.iter().all(Vec::is_empty) {
-                return Some(chosen);
+                break;
             }
         }
-        None
+        Some((chosen, uncovered.concat()))
     }
 
     /// What this result can take from `cached`.

@@ -1,13 +1,13 @@
 //! Precomputed statistics: what a database calls a materialised view (journal 089).
 //!
 //! ```text
-//!   p90 of 2020 over Europe ─ widen ─► the usual statistics of 2020, in every cell of the same chunks
+//!   p90 of 2020 over Europe ─ widen ─► the usual statistics of 2020, in every cell of the same chunks or bands
 //!                                        └► the cache ─┬─ derive ─► this request's result
 //!                                                      └─ derive ─► those of all later requests
 //! ```
 
 use gridshift_formats::ResultEncoder;
-use gridshift_grid::{InvalidRequest, Period};
+use gridshift_grid::{InvalidRequest, Period, Region};
 use gridshift_plan::{Origin, PhysicalPlan, Pipeline};
 use gridshift_reduce::{MinCount, Program, Reduction, output_arrays};
 use gridshift_shuffle::Task;
@@ -73,16 +73,22 @@ impl Declaration {
     }
 
     /// The task that computes the declared statistics from the input chunks of a `request`, which is
-    /// part of `plan`. It may also compute the request's own reductions. `None` unless the request reduces a
-    /// whole period of the declared variable.
-    pub fn task(&self, plan: &PhysicalPlan, request: &Task, with_requested: bool) -> Option<Task> {
+    /// part of `plan`. It may also compute the request's own reductions, and only the cells `within` a
+    /// region. `None` unless the request reduces a whole period of the declared variable.
+    pub fn task(
+        &self,
+        plan: &PhysicalPlan,
+        request: &Task,
+        with_requested: bool,
+        within: Option<&Region>,
+    ) -> Option<Task> {
         let (input, requested, _) = request.pipeline.single_aggregate()?;
         let is_declared =
             matches!(&input.origin, Origin::Source { variable } if *variable == self.variable);
         if !is_declared || !self.is_of(request.stored_array()?.location()) {
             return None;
         }
-        let sub_shuffle = plan.widen(&request.sub_shuffle, self.period)?;
+        let sub_shuffle = plan.widen(&request.sub_shuffle, self.period, within)?;
         let requested = requested.iter().filter(|_| with_requested);
         let reduce = Reduction::general_forms(self.reductions.iter().chain(requested));
         for_cache(Task { sub_shuffle, ..request.clone() }, reduce, MinCount::default())

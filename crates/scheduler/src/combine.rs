@@ -41,7 +41,7 @@ pub(crate) fn read_to_await(
     let key = ahead.find_map(|running| {
         let key = running.attempt.reuse.kept_under()?;
         let overlaps = wanted.may_overlap(state.cache.descriptions().get(key)?);
-        (overlaps && is_worth_awaiting(running, job.estimate(), wanted.inputs())).then_some(key)
+        (overlaps && is_worth_awaiting(running, job.estimate(), wanted)).then_some(key)
     })?;
     (!gang::offers(state, id, position).iter().any(Offer::is_spare)).then_some(key)
 }

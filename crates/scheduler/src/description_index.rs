@@ -3,6 +3,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use gridshift_grid::Region;
 use gridshift_reuse::ResultDescription;
 use gridshift_storage::CacheKey;
 
@@ -95,9 +96,26 @@ impl DescriptionIndex {
         wanted: &ResultDescription,
         usable: impl Fn(CacheKey, &ResultDescription) -> bool,
     ) -> Option<Vec<CacheKey>> {
-        let candidates =
-            self.overlapping(wanted, 0).filter(|&(key, description)| usable(key, description));
-        let (keys, candidates): (Vec<_>, Vec<_>) = candidates.take(MAX_COVER_CANDIDATES).unzip();
+        let (keys, candidates) = self.candidates(wanted, usable);
         Some(wanted.cover(&candidates)?.into_iter().map(|at| keys[at]).collect())
+    }
+
+    /// The regions in which `usable` results lack some value of `wanted`, unless they are too many.
+    pub fn missing(
+        &self,
+        wanted: &ResultDescription,
+        usable: impl Fn(CacheKey, &ResultDescription) -> bool,
+    ) -> Option<Vec<Region>> {
+        wanted.regions_missing_from(&self.candidates(wanted, usable).1)
+    }
+
+    fn candidates<'a>(
+        &'a self,
+        wanted: &'a ResultDescription,
+        usable: impl Fn(CacheKey, &ResultDescription) -> bool,
+    ) -> (Vec<CacheKey>, Vec<&'a ResultDescription>) {
+        let overlapping = self.overlapping(wanted, 0);
+        let candidates = overlapping.filter(|&(key, description)| usable(key, description));
+        candidates.take(MAX_COVER_CANDIDATES).unzip()
     }
 }

@@ -5,6 +5,7 @@
 //!                                         └── fails ────────────────► requeued ► computed alone
 //! ```
 //!
+//! Where other results have some of the cells, it computes only the rest (journal 4132).
 //! The attempt belongs to its job like any other, and other jobs wait for it as for any result that
 //! will be cached. If its job ends first, it goes on for as long as another job waits for it.
 
@@ -12,16 +13,18 @@ use std::sync::Arc;
 
 use gridshift_events::Event;
 use gridshift_failure::{Failure, FailureKind, message};
+use gridshift_grid::Region;
 use gridshift_runtime::AttemptId;
 use gridshift_shuffle::Task;
 use gridshift_storage::CacheKey;
 use tokio::time::Instant;
 
 use crate::{
-    EndReason, JobId,
+    EndReason, Job, JobId,
     cache_index::UNWRITABLE,
     job::{CacheCandidate, PendingReason, Precomputation},
     state::ClusterState,
+    work::is_worth_awaiting,
 };
 
 /// A job stops precomputing after more crashes of its leaders and coordinators than this.
@@ -57,13 +60,27 @@ pub(crate) fn missing_statistics(
 ) -> Option<Arc<Precomputation>> {
     let ClusterState { attempts, jobs, cache, .. } = state;
     let job = jobs.get_mut(id)?;
-    let statistics = job.precomputation(index)?.clone();
+    let mut statistics = job.precomputation(index)?.clone();
     let exists = |key| cache.contains(key) || attempts.producer(key).is_some();
     let is_statistics = |key: CacheKey, _: &_| key.declaration().is_some() && exists(key);
     // A fill comes here only if the index knows of no such statistics, or has forgotten what they hold.
     let are_there =
         !job.is_fill() && cache.descriptions().cover(&statistics.declared, is_statistics).is_some();
-    if are_there || attempts.uses(statistics.candidate.key) {
+    if are_there {
+        return None;
+    }
+    let is_in_time = |key: CacheKey, _: &_| {
+        let producer = attempts.producer(key).and_then(|id| attempts.get(id));
+        let is_soon = |running| is_worth_awaiting(running, job.estimate(), &statistics.declared);
+        key.declaration().is_some() && (cache.contains(key) || producer.is_some_and(is_soon))
+    };
+    let missing = cache.descriptions().missing(&statistics.declared, is_in_time);
+    match missing.and_then(|regions| next_region(job, index, &statistics, regions)) {
+        Some(region) => statistics = statistics.only(job.plan(), index, region)?.into(),
+        None if job.has_precomputed(index) => return None,
+        None => {}
+    }
+    if attempts.uses(statistics.candidate.key) {
         return None;
     }
     let keeps_failing = !job.is_fill() && job.record().crashes.total() > MAX_CRASHES;
@@ -73,6 +90,23 @@ pub(crate) fn missing_statistics(
         return None;
     }
     Some(statistics)
+}
+
+/// The part of the `statistics` that sub-shuffle `index` of `job` should compute next, if only the
+/// `missing` regions lack them. `None` if it should compute them all.
+fn next_region(
+    job: &Job,
+    index: u64,
+    statistics: &Precomputation,
+    mut missing: Vec<Region>,
+) -> Option<Region> {
+    // The other bands would lack a statistic that only this job asks for.
+    job.description(index).filter(|own| !job.is_fill() && statistics.declared.contains(own))?;
+    if missing.len() <= job.rounds_left(index) as usize {
+        missing.truncate(1);
+    }
+    let hull = missing.into_iter().reduce(|hull, region| hull.hull(&region));
+    hull.filter(|region| *region != statistics.declared.region())
 }
 
 /// Reserves the space for the `wanted` statistics of the job `id`, whose attempt has been sized for

@@ -6,6 +6,8 @@
 
 use std::collections::VecDeque;
 
+use gridshift_reuse::ResultDescription;
+
 use crate::{Job, attempts::RunningAttempt, job::JobEstimate};
 
 /// The share of a sub-shuffle's work that counts as done once it is read. Finishing its tiles is
@@ -67,26 +69,24 @@ impl WorkMeter {
     }
 }
 
-/// Whether a sub-shuffle of so many `inputs`, in a job with this `estimate`, should wait for the
-/// `running` attempt that will contain its result. It should not if it is much faster alone.
+/// Whether a sub-shuffle with the result `wanted`, in a job with this `estimate`, should wait for the
+/// `running` attempt that will contain that. It should not if it is much faster alone.
 pub(crate) fn is_worth_awaiting(
     running: &RunningAttempt,
     estimate: &JobEstimate,
-    inputs: u32,
+    wanted: &ResultDescription,
 ) -> bool {
     let (other, progress) = (&running.attempt.task.sub_shuffle, &running.progress);
     let left = 1.0 - progress.done;
+    let (theirs, ours) = (other.decoded_elements() as f64, wanted.decoded_elements() as f64);
     // Until an attempt has shown otherwise, its store is taken to be its limit. The operator has said
     // the same of a declared archive.
     if running.is_precomputing()
         || progress.is_store_bound
         || progress.done == 0.0 && estimate.store.is_some()
     {
-        return left * f64::from(other.inputs()) <= MAX_AWAITED_FACTOR * f64::from(inputs);
+        return left * theirs <= MAX_AWAITED_FACTOR * ours;
     }
-    let cost = |inputs: u32, selected: f64| {
-        DECODING_COST * f64::from(inputs) * other.largest_input_elements() as f64 + selected
-    };
-    left * cost(other.inputs(), other.elements() as f64)
-        <= MAX_AWAITED_FACTOR * cost(inputs, estimate.elements)
+    left * (DECODING_COST * theirs + other.elements() as f64)
+        <= MAX_AWAITED_FACTOR * (DECODING_COST * ours + estimate.elements)
 }

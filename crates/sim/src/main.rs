@@ -88,6 +88,8 @@ enum Draw {
     Formulas,
     /// Requests that group by keys, with windows and anomalies.
     Climatologies,
+    /// Inputs that are read in stripes.
+    Stripes,
     /// Requests that select with gaps.
     Gaps,
     /// Requests that relabel and concatenate
@@ -141,6 +143,7 @@ fn main() -> ExitCode {
         Some(Draw::Blocks) => Scenario::draw_with_blocks,
         Some(Draw::Splits) => Scenario::draw_with_splits,
         Some(Draw::Neighbourhoods) => Scenario::draw_with_neighbourhoods,
+        Some(Draw::Stripes) => Scenario::draw_with_stripes,
         Some(Draw::Churn) => Scenario::draw_with_churn,
         Some(Draw::LostOwners) => Scenario::draw_with_lost_owners,
     };

@@ -66,6 +66,12 @@ pub trait StoreProvider: Send + Sync {
         StoreId::of(location)
     }
 
+    /// The least that a stripe should read of each chunk at `location`, if requests there do not cost
+    /// what they usually do. It decides a result's files, so it must be the same in every process.
+    fn min_stripe_bytes(&self, _location: &Location) -> Option<u64> {
+        None
+    }
+
     /// Refuses a `location` that cannot be DEST or CLUSTER, because it has no put-if-absent, or
     /// lies inside a result. If it is confined, its links must be resolved.
     async fn check_writable(&self, _location: &Location) -> Result<()> {
@@ -93,6 +99,10 @@ impl StoreProvider for WithRecentFiles<'_> {
 
     fn reader(&self, location: &Location) -> Result<ObjectReader> {
         Ok(self.0.reader(location)?.with_recent_files(self.1))
+    }
+
+    fn min_stripe_bytes(&self, location: &Location) -> Option<u64> {
+        self.0.min_stripe_bytes(location)
     }
 
     async fn resolve_links(&self, location: &Location) -> Result<Location> {

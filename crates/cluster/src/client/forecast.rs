@@ -85,7 +85,7 @@ fn statistics_use(plan: &JobPlan, precomputed: &[Precomputed]) -> (StatisticsUse
         }
         let declared = precomputed
             .iter()
-            .find_map(|declared| declared.declaration.task(&plan.physical, &task, false));
+            .find_map(|declared| declared.declaration.task(&plan.physical, &task, false, None));
         usage.sub_shuffles_to_precompute += u64::from(declared.is_some_and(|task| !exists(&task)));
         to_compute.push(task.sub_shuffle.index);
     }

@@ -10,7 +10,7 @@ use gridshift_reduce::Window;
 use serde::{Deserialize, Serialize};
 
 use super::tiling::{Tiling, fractional_count};
-use crate::sub_shuffle::{AxisGroups, AxisSlice, TimeGrouping, received};
+use crate::sub_shuffle::{AxisGroups, AxisParts, AxisSlice, TimeGrouping, received};
 
 /// The selection, input chunks, tiles and slices of one axis of a stage.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -18,6 +18,8 @@ pub(super) struct AxisPlan {
     pub selection: Range<u64>,
     /// The input chunks, counted from the start of the array.
     pub inputs: AxisChunks,
+    /// Set if an input chunk can be read in parts along this axis.
+    pub parts: Option<AxisParts>,
     pub tiling: Tiling,
     /// The neighbours of its core that each tile receives too.
     pub halo: Window,
@@ -66,7 +68,24 @@ impl AxisPlan {
             }
         }
         bounds.push(tiling.tiles.count());
-        Self { selection, inputs, tiling, halo, bounds, tiles_per_shard: 1, groupings: Vec::new() }
+        let (parts, groupings) = (None, Vec::new());
+        Self { selection, inputs, parts, tiling, halo, bounds, tiles_per_shard: 1, groupings }
+    }
+
+    /// Splits each slice into at most `max_parts` of about equal length, which is about `min_length` or
+    /// more. Each but the last has a multiple of `unit` tiles.
+    pub fn split_slices(&mut self, max_parts: u64, min_length: u64, unit: u64) {
+        let tiles = &self.tiling.tiles;
+        let parts = max_parts
+            .min(self.max_tiles().saturating_mul(tiles.longest()).min(tiles.extent()) / min_length);
+        // An empty tile must not be a slice by itself.
+        if parts < 2 || tiles.shortest() == 0 {
+            return;
+        }
+        let step = with_many_divisors(self.max_tiles().div_ceil(parts)).next_multiple_of(unit);
+        let starts =
+            (0..self.slices()).flat_map(|slice| self.tiles_of(slice).step_by(step as usize));
+        self.bounds = starts.chain([tiles.count()]).collect();
     }
 
     /// Merges neighbouring slices until each but the last has at least `min_tiles`.
@@ -93,8 +112,17 @@ impl AxisPlan {
     /// What the resume hash covers of this axis: everything except input chunks outside the
     /// selection, so that appending to the source does not change it.
     pub fn geometry(&self) -> impl Serialize {
-        // The halo follows from the pipeline.
-        let Self { selection, inputs, tiling, halo: _, bounds, tiles_per_shard, groupings } = self;
+        // The halo follows from the pipeline. The parts change only how much is read.
+        let Self {
+            selection,
+            inputs,
+            parts: _,
+            tiling,
+            halo: _,
+            bounds,
+            tiles_per_shard,
+            groupings,
+        } = self;
         let read = inputs.chunks_in(selection.clone());
         let inputs = (read.start, inputs.range(read.start).start, inputs.window(&read));
         (selection, inputs, tiling, bounds, tiles_per_shard, groupings)
@@ -119,9 +147,14 @@ impl AxisPlan {
 
     /// The indices of each input chunk of each slice.
     pub fn inputs_by_slice(&self) -> impl Iterator<Item = Range<u64>> {
-        (0..self.slices())
-            .flat_map(|slice| self.inputs_of(slice))
-            .map(|input| self.inputs.range(input))
+        (0..self.slices()).flat_map(move |slice| {
+            self.inputs_of(slice).map(move |input| self.clip(slice, self.inputs.range(input)))
+        })
+    }
+
+    /// What the inputs of `slice` hold of some `stored` indices.
+    fn clip(&self, slice: u64, stored: Range<u64>) -> Range<u64> {
+        AxisParts::clip(self.parts, stored, &self.footprint_of(slice))
     }
 
     pub fn slices(&self) -> u64 {
@@ -149,6 +182,7 @@ impl AxisPlan {
             inputs: self.inputs.window(&inputs),
             input_origin: self.inputs.range(inputs.start).start,
             first_input: inputs.start,
+            parts: self.parts,
             tiles: self.tiling.tiles.window(&tiles),
             groups,
             groupings: self.groupings.iter().map(|grouping| grouping.window(&tiles)).collect(),
@@ -191,12 +225,10 @@ impl AxisPlan {
         total((0..self.slices()).map(|slice| length(&self.inputs_of(slice))))
     }
 
-    /// The stored length of all the chunks that [`Self::inputs_read`] counts.
+    /// The length of all the inputs that [`Self::inputs_read`] counts.
     pub fn length_read(&self) -> u64 {
-        total(
-            (0..self.slices())
-                .map(|slice| length(&self.inputs.stored_range(&self.inputs_of(slice)))),
-        )
+        let stored = |slice| self.inputs.stored_range(&self.inputs_of(slice));
+        total((0..self.slices()).map(|slice| length(&self.clip(slice, stored(slice)))))
     }
 
     /// The length that is read, divided by the length of reading each input chunk once.
@@ -217,4 +249,9 @@ impl AxisPlan {
     fn inputs_of(&self, slice: u64) -> Range<u64> {
         self.inputs.chunks_in(self.footprint_of(slice))
     }
+}
+
+/// A few more `tiles`, with a large power of two as a factor. A shard's length must divide a slice's.
+pub(super) fn with_many_divisors(tiles: u64) -> u64 {
+    tiles.next_multiple_of((tiles / 8).next_power_of_two())
 }

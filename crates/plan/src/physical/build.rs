@@ -5,7 +5,10 @@ use std::collections::BTreeMap;
 use gridshift_grid::{AxisChunks, InvalidRequest, Labels, Region, index::product};
 use gridshift_reduce::{Expr, OutputArray};
 
-use super::{asked_grid, boxes, groupings::Groupings, output::Output, push_down, stage::Stage};
+use super::{
+    asked_grid, boxes, groupings::Groupings, output::Output, push_down, stage::Stage,
+    stripes::Stripes,
+};
 use crate::{
     bound::{
         graph::{Axis, AxisLabels, AxisRole, Graph, NodeId, Role},
@@ -117,6 +120,7 @@ impl<'a> StageBuilder<'a> {
             dims: lowered.axes.iter().map(|axis| axis.dim.clone()).collect(),
             output_dims: groupings.output_dims(),
             selection,
+            clipped: Stripes::new(self.graph.dataset, &pipeline).clipped_variables(),
             pipeline,
             roles: requests
                 .iter()

@@ -7,7 +7,7 @@
 use gridshift_grid::index::product;
 
 use super::{
-    axis::AxisPlan,
+    axis::{AxisPlan, with_many_divisors},
     tile_size::FEW_PARTS,
     tiling::{AxisRequest, COMMIT_BYTES},
 };
@@ -53,8 +53,7 @@ pub(super) fn merge_slices(
             let by_input = 1 << tiles_for(MIN_COMMIT_READ_BYTES, bytes.read).ilog2();
             let wanted = tiles_for(wanted_bytes, bytes.written).max(by_input);
             let wanted = wanted.min(request.max_in_commit(tiles, bytes.read));
-            // A shard's length must divide a slice's, so that gets a large power of two as a factor.
-            along_time.merge_slices(wanted.next_multiple_of((wanted / 8).next_power_of_two()));
+            along_time.merge_slices(with_many_divisors(wanted));
             min_slices_in_space = 1;
         } else if bytes.read as f64 / tiles < MIN_PERIOD_BYTES as f64 {
             along_time.merge_slices(request.per_year(tiles));

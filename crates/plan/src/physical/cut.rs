@@ -13,6 +13,7 @@ use super::{
     groupings::Groupings,
     push_down, sharding,
     stage::in_source_order,
+    stripes::Stripes,
     tile_size::{self, TileRules},
     tiling::{self, AxisRequest, Groups, PeriodLayout, Tiling},
 };
@@ -24,6 +25,7 @@ use crate::{
     lower::{LoweredStage, mean_seconds},
     options::{ChunkSize, Codec, Layout, ZarrFormat},
     pipeline::{InputAxis, Origin, Pipeline, PipelineInput, Reader},
+    sub_shuffle::AxisParts,
 };
 
 /// The factor by which reading may grow, over all axes, when input chunks are read twice to make
@@ -161,9 +163,11 @@ impl StageBuilder<'_> {
         };
         // Like a selection with gaps, sparse weights give input chunks that the source does not have.
         let has_gaps = pipeline.inputs().iter().any(is_gathered) || pipeline.weighting().is_some();
-        let read = grid.iter().zip(&lowered.axes);
-        let read =
-            read.map(|(chunks, axis)| chunks.stored_range(&chunks.chunks_in(axis.range.clone())));
+        let stripes = Stripes::new(self.graph.dataset, pipeline);
+        let read = grid.iter().zip(&lowered.axes).enumerate().map(|(at, (chunks, axis))| {
+            let stored = chunks.stored_range(&chunks.chunks_in(axis.range.clone()));
+            AxisParts::clip(stripes.along(at), stored, &axis.range)
+        });
         let read = pipeline.map_region(&Region(read.collect()));
         let read_lengths = read.0.iter().map(length);
         TileRules {
@@ -252,8 +256,9 @@ impl StageBuilder<'_> {
         let yearly_length =
             requests[order[0]].whole_years(MAX_LINKED_SUB_SHUFFLES).filter(|_| is_linked);
         let mut amplification_left = MAX_READ_AMPLIFICATION;
+        let may_cut_space = reads_source && yearly_length.is_none();
         let cut = |&at: &usize| {
-            let may_cut = lowered.outer == Some(at) || reads_source && yearly_length.is_none();
+            let may_cut = lowered.outer == Some(at) || may_cut_space;
             let max_slices = if may_cut { slices_left.max(1) } else { 1 };
             let min_length = yearly_length.filter(|_| at == order[0]);
             let axis = AxisPlan::cut(
@@ -295,6 +300,11 @@ impl StageBuilder<'_> {
         let is_large_map = !rules.computes && read >= commits::MIN_COMMIT_READ_BYTES;
         if !is_linked || is_large_map && !is_read_later && !self.graph.is_for_updates {
             commits::merge_slices(&mut axes, time, &requests[time], &bytes);
+        }
+        let stripes = Stripes::new(self.graph.dataset, pipeline);
+        axes.iter_mut().enumerate().for_each(|(at, axis)| axis.parts = stripes.along(at));
+        if may_cut_space {
+            stripes.cut(&mut axes, (time, &requests[time]), slices_left, shard.as_deref());
         }
         // A later stage reads whole files, and a function needs many owners.
         let by_bytes = (!is_read_later && !rules.calls_function).then_some(requests);

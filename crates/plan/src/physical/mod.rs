@@ -2,8 +2,8 @@
 //!
 //! `build` makes each stage. `boxes` chooses its input chunks if it has a map, `tiling` and
 //! `tile_size` cut its selection into tiles, `groupings` fits its periods into those, `axis` groups the tiles into
-//! slices, `commits` merges those that are small, `sharding` groups tiles into files, and
-//! `stage` forms the product of the axes. `dependencies`, `identity` and `explain` describe the
+//! slices, `commits` merges those that are small, `stripes` splits those of large chunks,
+//! `sharding` groups tiles into files, and `stage` forms the product of the axes. `dependencies`, `identity` and `explain` describe the
 //! finished plan.
 
 mod asked_grid;
@@ -25,6 +25,7 @@ mod regroup;
 mod result_period;
 mod sharding;
 mod stage;
+mod stripes;
 mod tile_size;
 mod tiling;
 mod weighted;
@@ -275,7 +276,8 @@ impl PhysicalPlan {
             Reader::Joined { inputs, .. } => sub_shuffle::joined(&slices, inputs),
             _ => Vec::new(),
         };
-        SubShuffle { index, stage: stage_index, part, label, slices, joined, period_axis }
+        let siblings = stage.sub_shuffles() / stage.axes[stage.outer_axis()].slices();
+        SubShuffle { index, stage: stage_index, part, label, siblings, slices, joined, period_axis }
     }
 
     fn stage_at(&self, index: u64) -> usize {
@@ -287,8 +289,17 @@ impl PhysicalPlan {
     /// Its variables do not name their sources, since the arrays of a task do. So a task has the same
     /// cache key whichever of its sources is the job's own.
     pub fn pipeline_of(&self, sub_shuffle: &SubShuffle) -> Pipeline {
-        let whole = &self.stage_of(sub_shuffle).pipeline;
-        let mut pipeline = whole.within(&sub_shuffle.region(), &sub_shuffle.input_region());
+        let (stage, read) = (self.stage_of(sub_shuffle), sub_shuffle.input_region());
+        let mut pipeline = stage.pipeline.within(&sub_shuffle.region(), &read);
+        // Otherwise the sub-shuffle itself lists the stored chunks, and clips them.
+        if pipeline.stored_input().is_none() {
+            let read = pipeline.source_region(&read);
+            for input in pipeline.inputs_mut() {
+                if let Some(part_lengths) = stage.part_lengths_of(input) {
+                    input.clip(&read, part_lengths);
+                }
+            }
+        }
         pipeline.change_leaves(|input| {
             if let Origin::Source { variable } = &mut input.origin {
                 *variable = split_qualified_name(variable).1.into();
@@ -373,7 +384,7 @@ impl PhysicalPlan {
         self.sum(Stage::input_chunks)
     }
 
-    /// The decoded size of all the input chunks to read, each counted whole.
+    /// The decoded size of all the input chunks to read, each counted whole unless it is clipped.
     pub fn bytes_read(&self) -> u64 {
         self.bytes_read
     }
@@ -399,13 +410,13 @@ impl PhysicalPlan {
         let measures: [fn(&AxisSlice) -> u64; 3] = [
             AxisSlice::received,
             |slice| slice.longest_footprint(length(&slice.tile(slice.longest_tile()))),
-            |slice| slice.inputs.longest(),
+            AxisSlice::longest_input,
         ];
         let mut indices = BTreeSet::new();
         for (stage, first) in self.stages.iter().zip(&self.firsts) {
             indices.extend(measures.map(|measure| first + stage.argmax(measure)));
             // A batch has the more input chunks the smaller they are, and each takes a request.
-            indices.insert(first + stage.argmax(|slice| Reverse(slice.inputs.longest())));
+            indices.insert(first + stage.argmax(|slice| Reverse(slice.longest_input())));
             // An owner holds all the windows of one group beside its tile (journal 981).
             let group_then_tile = |slice: &AxisSlice| {
                 let lengths = slice.keys.iter().flat_map(|keys| &keys.lengths);

@@ -1,6 +1,6 @@
 //! A stage: one shuffle, with the pipeline around it.
 
-use std::{cmp::Reverse, ops::Range};
+use std::{cmp::Reverse, collections::BTreeMap, ops::Range};
 
 use gridshift_failure::{Flag, message};
 use gridshift_grid::{
@@ -16,7 +16,7 @@ use super::{
 use crate::{
     bound::graph::{AxisRole, MAX_TOTAL_BYTES},
     pipeline::{InputAxis, Origin, Pipeline, PipelineInput, Reader},
-    sub_shuffle::AxisSlice,
+    sub_shuffle::{AxisSlice, round_outwards},
     weighting::SourceAxis,
 };
 
@@ -43,6 +43,9 @@ pub struct Stage {
     /// The period or the keys of each of the stage's groupings that has any.
     pub(super) by: Vec<Option<String>>,
     pub(super) axes: Vec<AxisPlan>,
+    /// The variables whose chunks are [clipped](super::stripes), each with the length of a part along
+    /// its stored axes.
+    pub(super) clipped: BTreeMap<String, Vec<Option<u64>>>,
     /// The axes from slowest to fastest in the numbering of sub-shuffles: time first, and then
     /// the others in their own order.
     pub(super) order: Vec<usize>,
@@ -76,6 +79,17 @@ impl Stage {
             Origin::Source { variable } => Some(variable),
             Origin::Stage { .. } | Origin::Concat(_) => None,
         })
+    }
+
+    /// The length of a part along each stored axis of `input`, if its chunks are clipped.
+    pub(super) fn part_lengths_of(&self, input: &PipelineInput) -> Option<&[Option<u64>]> {
+        let Origin::Source { variable } = &input.origin else { return None };
+        self.clipped.get(variable).filter(|_| !input.is_held).map(Vec::as_slice)
+    }
+
+    /// The length of a part along the own axis `number` of `input`, if that is clipped and has no gaps.
+    fn part_length(&self, input: &PipelineInput, number: usize) -> Option<u64> {
+        self.part_lengths_of(input)?[input.stored_axis(number)?]
     }
 
     /// The time axis, and the index of its first selected step that is later than a date in `seconds` since
@@ -203,7 +217,10 @@ impl Stage {
             return (product([chunks, repeats]), product([elements, repeats]));
         }
         let along = |(number, own): (usize, &InputAxis)| {
-            let Some(at) = own.along else { return (1, own.longest_chunk()) };
+            let part_length = self.part_length(input, number);
+            let Some(at) = own.along else {
+                return (1, part_length.unwrap_or(own.longest_chunk()));
+            };
             let at = match self.pipeline.source_axis(at) {
                 SourceAxis::Stage(at) => at,
                 SourceAxis::Whole(_, indices) => {
@@ -221,9 +238,11 @@ impl Stage {
                 }
                 _ => axis.inputs_by_slice().collect(),
             };
-            let chunks = read.iter().map(|indices| own.chunks_in(own.shifted(indices)));
-            chunks.fold((0, 0), |(count, len), chunks| {
-                (count + length(&chunks), total([len, input.stored_length(number, &chunks)]))
+            read.iter().map(|indices| own.shifted(indices)).fold((0, 0), |(count, len), indices| {
+                let clipped = part_length.map(|part| length(&round_outwards(&indices, part)));
+                let chunks = own.chunks_in(indices);
+                let stored = input.stored_length(number, &chunks).min(clipped.unwrap_or(u64::MAX));
+                (count + length(&chunks), total([len, stored]))
             })
         };
         // Each sub-shuffle reads a broadcast input anew.

@@ -9,7 +9,7 @@ use gridshift_grid::{
 use gridshift_reduce::Window;
 use serde::{Deserialize, Serialize};
 
-use super::time_grouping::TimeGrouping;
+use super::{parts::AxisParts, time_grouping::TimeGrouping};
 
 /// Consecutive whole tiles on one axis, and the input chunks that they overlap. Both are numbered
 /// from 0.
@@ -27,6 +27,8 @@ pub(crate) struct AxisSlice {
     pub input_origin: u64,
     /// The number of the first input chunk on the source's axis.
     pub first_input: u64,
+    /// Set if an input chunk can be read in parts along this axis.
+    pub parts: Option<AxisParts>,
     /// The tiles, with indices counted from the start of the slice.
     pub tiles: AxisChunks,
     /// The groups of a reduced axis. `None` if the axis is kept.
@@ -69,6 +71,7 @@ impl AxisSlice {
             inputs: _,
             input_origin: _,
             first_input: _,
+            parts: _,
             tiles,
             groups,
             groupings,
@@ -98,10 +101,37 @@ impl AxisSlice {
         }
     }
 
-    /// The source indices that `input` stores.
-    pub fn input(&self, input: u64) -> Range<u64> {
+    /// The source indices that the chunk of `input` stores.
+    pub fn stored_input(&self, input: u64) -> Range<u64> {
         let stored = self.inputs.range(input);
         self.input_origin + stored.start..self.input_origin + stored.end
+    }
+
+    /// The source indices that all its input chunks store.
+    pub fn stored_indices(&self) -> Range<u64> {
+        self.input_origin..self.stored_input(self.inputs.count() - 1).end
+    }
+
+    /// The source indices that `input` holds.
+    pub fn input(&self, input: u64) -> Range<u64> {
+        AxisParts::clip(self.parts, self.stored_input(input), &self.footprint)
+    }
+
+    /// The source indices that all its inputs hold.
+    pub fn input_indices(&self) -> Range<u64> {
+        AxisParts::clip(self.parts, self.stored_indices(), &self.footprint)
+    }
+
+    /// The inputs, counted from the start of [`Self::input_indices`].
+    pub fn input_lengths(&self) -> AxisChunks {
+        if self.input_indices() == self.stored_indices() {
+            return self.inputs.clone();
+        }
+        AxisChunks::from_lengths((0..self.inputs.count()).map(|input| length(&self.input(input))))
+    }
+
+    pub fn longest_input(&self) -> u64 {
+        self.input_lengths().longest()
     }
 
     /// The source indices of the core of `tile`.

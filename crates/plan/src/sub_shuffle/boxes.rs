@@ -40,10 +40,7 @@ impl Boxes {
     pub fn new(sub_shuffle: &SubShuffle, pipeline: &Pipeline) -> Self {
         let (fold, is_joined) = (pipeline.fold(), !sub_shuffle.joined.is_empty());
         let grid = |(_, slices): (_, &[AxisSlice])| {
-            let along = |slice: &AxisSlice| {
-                let end = slice.input(slice.inputs.count() - 1).end;
-                (slice.input_origin..end, slice.inputs.clone())
-            };
+            let along = |slice: &AxisSlice| (slice.input_indices(), slice.input_lengths());
             let (ranges, chunks) = slices.iter().map(along).unzip();
             let boxes = ChunkedRegion { region: Region(ranges), chunks };
             pipeline.weighting().map(|weighting| of_map(&boxes, weighting)).unwrap_or(boxes)

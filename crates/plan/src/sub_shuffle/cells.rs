@@ -50,6 +50,15 @@ impl SubShuffle {
         Region(self.slices.iter().map(|slice| 0..slice.cells()).collect())
     }
 
+    /// The source indices of these `cells` along the kept axes, and all its indices along the others.
+    pub fn region_of(&self, cells: &Region) -> Region {
+        let along = |(slice, cells): (&AxisSlice, &Range<u64>)| match slice.groups {
+            Some(_) => slice.indices.clone(),
+            None => slice.indices.start + cells.start..slice.indices.start + cells.end,
+        };
+        Region(self.slices.iter().zip(&cells.0).map(along).collect())
+    }
+
     /// The cells of `tile`. They lie at the origin of its result chunk, and the rest is padding.
     pub fn cells_of(&self, tile: u32) -> Region {
         Region(self.along(&self.tile_point(tile), AxisSlice::cells_of).collect())
@@ -92,11 +101,11 @@ impl SubShuffle {
     }
 
     /// The input chunks that it has in common with `other`, as pairs of its own number and the
-    /// other's. `None` if there are none, or if the two disagree about a chunk's extent.
+    /// other's. `None` if there are none, or if the two disagree about a chunk's stored extent.
     pub fn common_inputs(&self, other: &Self) -> Option<impl Iterator<Item = (u32, u32)> + use<>> {
         let axes = self.slices.iter().zip(&other.slices).map(|(ours, theirs)| {
             let common = intersect(&ours.input_numbers(), &theirs.input_numbers())?;
-            let extent = |slice: &AxisSlice, input| slice.input(input - slice.first_input);
+            let extent = |slice: &AxisSlice, input| slice.stored_input(input - slice.first_input);
             let within = |slice: &AxisSlice| {
                 let first = slice.first_input;
                 (common.start - first..common.end - first, slice.inputs.count())

@@ -3,6 +3,7 @@
 mod axis_slice;
 mod boxes;
 mod cells;
+mod parts;
 mod shapes;
 mod time_grouping;
 mod widen;
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::{
     axis_slice::{AxisGroups, AxisSlice, received},
     boxes::joined,
+    parts::{AxisParts, round_outwards},
     time_grouping::TimeGrouping,
 };
 pub use self::{boxes::Boxes, cells::CommonCells, shapes::ShardShape};
@@ -38,6 +40,8 @@ pub struct SubShuffle {
     pub part: usize,
     /// The name that users see, such as `2019`. Nothing parses it.
     pub label: String,
+    /// How many sub-shuffles share its slice of time, such as the stripes of a year. It counts itself.
+    pub siblings: u64,
     /// The slice of each source axis.
     pub(crate) slices: Vec<AxisSlice>,
     /// If the pipeline joins its inputs at the owners: for each input, the slices with its own input
@@ -75,7 +79,16 @@ impl SubShuffle {
     /// result, so that the same year has the same hash in two requests.
     pub fn geometry_hash(&self) -> [u8; 32] {
         // No `..` here: whoever adds a field must decide whether it changes the result.
-        let Self { index: _, stage: _, part: _, label: _, slices, joined: _, period_axis } = self;
+        let Self {
+            index: _,
+            stage: _,
+            part: _,
+            label: _,
+            siblings: _,
+            slices,
+            joined: _,
+            period_axis,
+        } = self;
         let mut hash = Context::new(&SHA256);
         let mut add = |numbers: &[u64]| {
             for number in [numbers.len() as u64].iter().chain(numbers) {
@@ -102,11 +115,19 @@ impl SubShuffle {
         grids.collect::<Vec<_>>()
     }
 
-    /// The elements that its input chunks store, selected or not.
+    /// The elements that its inputs hold, selected or not.
     pub fn input_region(&self) -> Region {
-        let stored =
-            |slice: &AxisSlice| slice.input_origin..slice.input(slice.inputs.count() - 1).end;
-        Region(self.slices.iter().map(stored).collect())
+        Region(self.slices.iter().map(AxisSlice::input_indices).collect())
+    }
+
+    /// About how many elements its readers decode: of a chunk that has parts, only those that they need.
+    pub fn decoded_elements(&self) -> u64 {
+        self.volume(|slice| {
+            let stored = slice.stored_indices();
+            length(
+                &slice.parts.map_or(stored.clone(), |own| own.holding(&stored, &slice.footprint)),
+            )
+        })
     }
 
     /// The number of input chunks.
@@ -291,14 +312,14 @@ impl SubShuffle {
         self.input_boxes(tile).iter().map(Region::elements).sum()
     }
 
-    /// The number of elements in the largest input chunk, as it is stored.
+    /// The number of elements in the largest input: a whole stored chunk, unless it is clipped.
     pub fn largest_input_elements(&self) -> u64 {
-        self.largest_volume(|slice| slice.inputs.longest())
+        self.largest_volume(AxisSlice::longest_input)
     }
 
     /// The length of the longest input chunk along each axis.
     pub fn largest_input_shape(&self) -> Vec<u64> {
-        self.slices.iter().map(|slice| slice.inputs.longest()).collect()
+        self.slices.iter().map(AxisSlice::longest_input).collect()
     }
 
     /// The number of elements in the largest overlap of an input chunk with a tile.

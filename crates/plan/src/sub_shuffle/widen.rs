@@ -1,14 +1,17 @@
-//! The sub-shuffle that has every cell of another one's input chunks, for precomputed statistics
-//! (journal 089).
+//! The sub-shuffle that has every cell which another one decodes, for precomputed statistics
+//! (journals 089 and 4132).
 //!
-//! Its tiles and shards depend only on those chunks, so every request that reads them gets the same.
+//! That is all of its input chunks. Of chunks that are read in parts it is whole rows, in *bands* that
+//! are counted from row 0. Its tiles and shards depend only on those, and not on the request.
+
+use std::ops::Range;
 
 use gridshift_grid::{
-    AxisChunks, Period,
+    AxisChunks, Period, Region,
     index::{length, product},
 };
 
-use super::{AxisGroups, AxisSlice, SubShuffle};
+use super::{AxisGroups, AxisParts, AxisSlice, SubShuffle};
 use crate::PhysicalPlan;
 
 /// The longest side of a square tile. It is that of the usual request, whose tiles so line up.
@@ -28,12 +31,21 @@ const WANTED_SHARDS: u64 = 2000;
 const MAX_TILES_PER_SHARD: u64 = 24;
 /// The height of a large shard in tiles. It is that of the usual request's shards on the largest grids.
 const SHARD_ROWS: u64 = 7;
+/// A band is as high as a usual tile or higher, unless its axis would then have fewer bands than this.
+const MIN_BANDS: u64 = 8;
 
 impl PhysicalPlan {
     /// The sub-shuffle that reduces the same times as `sub_shuffle`, in every cell of the same input
-    /// chunks. `None` unless `sub_shuffle` reduces only time, and some group is a whole `period`: all
-    /// that the source has of it.
-    pub fn widen(&self, sub_shuffle: &SubShuffle, period: Period) -> Option<SubShuffle> {
+    /// chunks or bands. Along the kept axes it may have only the source indices `within` a region.
+    ///
+    /// `None` unless `sub_shuffle` reduces only time, and some group is a whole `period`: all that the
+    /// source has of it.
+    pub fn widen(
+        &self,
+        sub_shuffle: &SubShuffle,
+        period: Period,
+        within: Option<&Region>,
+    ) -> Option<SubShuffle> {
         let stage = self.stage_of(sub_shuffle);
         let (time_axis, times, lengths) = stage.time_axis_and_lengths()?;
         let (time, slices) = (&sub_shuffle.slices[time_axis], &sub_shuffle.slices);
@@ -51,8 +63,13 @@ impl PhysicalPlan {
         if reduced_axes > 1 || !time.keys.is_empty() || !(0..extents.count()).any(is_whole) {
             return None;
         }
-        let mut slices: Vec<_> =
-            slices.iter().zip(lengths).map(|(slice, len)| slice.widened(len)).collect();
+        let widened = |(axis, (slice, len)): (usize, (&AxisSlice, u64))| {
+            let is_of_plane =
+                slices[axis + 1..].iter().filter(|own| own.groups.is_none()).count() < 2;
+            let min_band = if is_of_plane { MAX_TILE_SIDE.min(len / MIN_BANDS) } else { 1 };
+            slice.widened(&within.map_or(0..len, |region| region.0[axis].clone()), min_band)
+        };
+        let mut slices: Vec<_> = slices.iter().zip(lengths).enumerate().map(widened).collect();
         let element_bytes = stage.pipeline.element_bytes();
         let cell_bytes = extents.longest() * element_bytes;
         let piece_cell_bytes = cell_bytes.min(time.inputs.longest() * element_bytes);
@@ -72,17 +89,28 @@ impl PhysicalPlan {
 }
 
 impl AxisSlice {
-    /// The same groups, one to a tile. Or else all that its input chunks hold of a kept axis of
-    /// this `len`, still to be tiled.
-    fn widened(&self, len: u64) -> Self {
+    /// The same groups, one to a tile. Or else all that its chunks or bands hold of a kept axis
+    /// `within` some indices, still to be tiled.
+    fn widened(&self, within: &Range<u64>, min_band: u64) -> Self {
         let unsharded = Self { tiles_per_shard: 1, first_shard: 0, ..self.clone() };
         if let Some(AxisGroups { extents, .. }) = &self.groups {
             let groups = AxisGroups { extents: extents.clone(), per_tile: 1 };
             return Self { tiles: extents.clone(), groups: Some(groups), ..unsharded };
         }
-        let end = self.input(self.inputs.count() - 1).end.min(len);
-        let indices = self.input_origin..end;
-        Self { footprint: indices.clone(), indices, ..unsharded }
+        let (stored, origin) = (self.stored_indices(), self.input_origin);
+        let bands =
+            self.parts.map(|parts| AxisParts { length: parts.length.max(min_band), ..parts });
+        let held = bands.map_or(stored.clone(), |bands| bands.holding(&stored, &self.footprint));
+        let indices = held.start.max(within.start)..held.end.min(within.end);
+        let inputs = self.inputs.chunks_in(indices.start - origin..indices.end - origin);
+        Self {
+            footprint: indices.clone(),
+            indices,
+            input_origin: self.stored_input(inputs.start).start,
+            first_input: self.first_input + inputs.start,
+            inputs: self.inputs.window(&inputs),
+            ..unsharded
+        }
     }
 }
 

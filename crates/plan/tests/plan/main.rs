@@ -12,3 +12,4 @@ mod sizes;
 mod snapshots;
 mod sources;
 mod stages;
+mod stripes;

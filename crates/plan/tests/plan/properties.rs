@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gridshift_grid::{AxisChunks, Dataset, Period, Region};
+use gridshift_grid::{AxisChunks, ChunkParts, Dataset, Period, Region};
 use gridshift_plan::{AxisRole, PhysicalPlan, SubShuffle};
 use proptest::{collection::vec, prelude::*, sample::select};
 
@@ -20,7 +20,7 @@ fn axis(longest: u64) -> impl Strategy<Value = (u64, AxisChunks, String)> {
 }
 
 /// Up to three axes with time on any, whose steps leave some days and months empty.
-fn planned() -> impl Strategy<Value = (Dataset, PhysicalPlan)> {
+fn requests() -> impl Strategy<Value = (Dataset, String)> {
     let sizes = ["1", "2", "3", "7", "25", "all", "day", "month", "year"];
     let reductions = [
         "",
@@ -54,7 +54,27 @@ fn planned() -> impl Strategy<Value = (Dataset, PhysicalPlan)> {
             rules.extend(is_ruled[at].then(|| format!("{dim}={size}")));
         }
         options.extend((!rules.is_empty()).then(|| format!("--chunks {}", rules.join(","))));
-        let plan = plan(&dataset, &options.join(" ")).unwrap();
+        (dataset, options.join(" "))
+    })
+}
+
+fn planned() -> impl Strategy<Value = (Dataset, PhysicalPlan)> {
+    requests().prop_map(|(dataset, options)| {
+        let plan = plan(&dataset, &options).unwrap();
+        (dataset, plan)
+    })
+}
+
+/// Like [`planned`]. Half of the sources can be read in parts, and are worth stripes of a few elements.
+fn maybe_striped() -> impl Strategy<Value = (Dataset, PhysicalPlan)> {
+    let parts = proptest::option::of((Just(vec![0, 1, 2]).prop_shuffle(), 1..100_u64));
+    (requests(), parts).prop_map(|((mut dataset, options), parts)| {
+        let variable = dataset.variables.get_mut("t2m").unwrap();
+        variable.parts = parts.map(|(mut axis_order, min_stripe_bytes)| {
+            axis_order.retain(|&axis| axis < variable.dims.len());
+            ChunkParts { axis_order, part_bytes: 0, min_stripe_bytes }
+        });
+        let plan = plan(&dataset, &options).unwrap();
         (dataset, plan)
     })
 }
@@ -160,7 +180,7 @@ fn check_shard_shapes(sub: &SubShuffle) {
 
 proptest! {
     #[test]
-    fn every_selected_element_is_in_exactly_one_piece((_, plan) in planned()) {
+    fn every_selected_element_is_in_exactly_one_piece((_, plan) in maybe_striped()) {
         let (mut elements, mut inputs, mut bytes) = (Vec::new(), 0, 0);
         for sub in sub_shuffles(&plan) {
             let (mut by_input, mut largest) = (BTreeSet::new(), 0);
@@ -206,12 +226,12 @@ proptest! {
     }
 
     #[test]
-    fn a_shard_measures_the_same_as_the_example_of_its_shape((_, plan) in planned()) {
+    fn a_shard_measures_the_same_as_the_example_of_its_shape((_, plan) in maybe_striped()) {
         sub_shuffles(&plan).for_each(|sub| check_shard_shapes(&sub));
     }
 
     #[test]
-    fn tiles_fill_the_result_grid((_, plan) in planned()) {
+    fn tiles_fill_the_result_grid((_, plan) in maybe_striped()) {
         check_result_grid(&plan);
     }
 
@@ -270,7 +290,7 @@ proptest! {
     }
 
     #[test]
-    fn the_largest_bound_all_others((_, plan) in planned()) {
+    fn the_largest_bound_all_others((_, plan) in maybe_striped()) {
         let largest = plan.largest();
         let biggest_tile = |sub: &SubShuffle| (0..sub.tiles()).map(|tile| sub.tile(tile).region.elements()).max().unwrap();
         let within = |small: &Region, big: &Region| small.shape().iter().zip(big.shape()).all(|(a, b)| *a <= b);
@@ -284,7 +304,7 @@ proptest! {
     }
 
     #[test]
-    fn sub_shuffles_are_distinct_and_survive_the_wire((_, plan) in planned()) {
+    fn sub_shuffles_are_distinct_and_survive_the_wire((_, plan) in maybe_striped()) {
         let (mut labels, mut hashes) = (BTreeSet::new(), BTreeSet::new());
         for sub in sub_shuffles(&plan) {
             prop_assert!(labels.insert(sub.label.clone()), "{} twice", sub.label);

@@ -44,7 +44,7 @@ fn request_and_statistics(side: u64) -> (Task, Task) {
         reductions: Declaration::usual_reductions(),
         space_bytes: u64::MAX,
     };
-    let statistics = declaration.task(&plan, &task, true).unwrap();
+    let statistics = declaration.task(&plan, &task, true, None).unwrap();
     (task, statistics)
 }
 

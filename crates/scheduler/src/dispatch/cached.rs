@@ -96,9 +96,8 @@ impl DispatchRound<'_> {
                 descriptions.cover(wanted, |key, _| {
                     let producer = attempts.producer(key).and_then(|id| attempts.get(id));
                     cache.contains(key)
-                        || producer.is_some_and(|running| {
-                            is_worth_awaiting(running, &estimate, wanted.inputs())
-                        })
+                        || producer
+                            .is_some_and(|running| is_worth_awaiting(running, &estimate, wanted))
                 })
             }),
         };

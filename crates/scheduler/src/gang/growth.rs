@@ -6,7 +6,7 @@ use gridshift_runtime::AttemptId;
 use super::{
     offers,
     placement::{Offer, least_loaded},
-    width::max_readers,
+    width::{is_worth_helping, max_readers},
 };
 use crate::{JobId, attempts::RunningAttempt, state::ClusterState};
 
@@ -35,6 +35,7 @@ pub(crate) fn refill(state: &mut ClusterState, id: AttemptId) {
 /// A store serves the nodes about equally, and each node reads for the first job among those that
 /// it works for. So every node that reads for no earlier job joins the narrowest of the attempts
 /// that wait for their store. Even with no batch left to take, it stops reading for later jobs.
+/// Such nodes also help small gangs that have much left to read.
 pub(crate) fn spread(state: &mut ClusterState, job: JobId, position: usize, awaited: &[AttemptId]) {
     let narrowest = |state: &ClusterState| Some(narrowest(state, awaited)?.attempt.id);
     if narrowest(state).is_none() {
@@ -48,11 +49,13 @@ pub(crate) fn spread(state: &mut ClusterState, job: JobId, position: usize, awai
     }
 }
 
-/// The narrowest of the `awaited` attempts that wait for their store, and can use more readers.
+/// The narrowest of the `awaited` attempts that can use more readers.
 fn narrowest<'a>(state: &'a ClusterState, awaited: &[AttemptId]) -> Option<&'a RunningAttempt> {
     let wants_readers = |running: &&RunningAttempt| {
         let RunningAttempt { attempt, progress, gang, .. } = running;
-        progress.is_store_bound && progress.done < 1.0 && gang.len() < max_readers(&attempt.task)
+        (progress.is_store_bound || is_worth_helping(running))
+            && progress.done < 1.0
+            && gang.len() < max_readers(&attempt.task)
     };
     let running = awaited.iter().filter_map(|&id| state.attempts.get(id));
     running.filter(wants_readers).min_by_key(|running| running.gang.len())

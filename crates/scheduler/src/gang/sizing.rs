@@ -112,7 +112,8 @@ impl SizingRequest {
         let wider = self.precomputation.as_ref()?;
         let task = match wider {
             WiderTask::Declared(statistics) => {
-                statistics.declaration.task(&self.plan.physical, request, true)?
+                let within = statistics.within.as_ref();
+                statistics.declaration.task(&self.plan.physical, request, true, within)?
             }
             WiderTask::Combined(task, _) => Task::clone(task),
         };

@@ -9,16 +9,25 @@
 //!   │      ├────┼────┤  │
 //!   │      └────┴────┴──┘ time ►
 //! ```
+//!
+//! Where a slice of time has many sub-shuffles, such as stripes, they divide one narrow gang's nodes.
+//! Each then has one to four, or more if nodes would be idle (journal 4131).
 
 use gridshift_formats::Source;
 use gridshift_runtime::Capacity;
-use gridshift_shuffle::{Gang, Sizing, Task};
+use gridshift_shuffle::{Attempt, Gang, Sizing, Task};
 use gridshift_tuning::Tuning;
+
+use crate::attempts::RunningAttempt;
 
 /// Fetching even an empty chunk takes as long as reading this much.
 const FETCH_OVERHEAD_BYTES: u64 = 16 << 10;
 /// A member with less input than this is of no use.
 const MIN_MEMBER_INPUT_BYTES: u64 = 4 << 20;
+/// A slice of time with at least this many sub-shuffles gives each a small gang.
+const MIN_SIBLINGS: u64 = 4;
+/// A small gang has at most this many nodes, unless nodes would be idle.
+const MAX_SMALL_GANG: u32 = 4;
 
 /// The nodes that a sub-shuffle can count on, and how many others of its job want them too.
 #[derive(Clone, Copy, Debug)]
@@ -52,7 +61,13 @@ impl GangDemand {
         // A lone node sends nothing over the network, and needs no others if each input is one tile.
         let is_local =
             sub_shuffle.inputs() == sub_shuffle.tiles() && sub_shuffle.max_pieces_per_tile() == 1;
-        let usual = if is_local { 1 } else { efficient.max(narrow).min(wide).min(by_input).max(1) };
+        let has_siblings = sub_shuffle.siblings >= MIN_SIBLINGS;
+        let ample = if has_siblings {
+            narrow / sub_shuffle.siblings
+        } else {
+            efficient.max(narrow).min(wide)
+        };
+        let usual = if is_local { 1 } else { ample.min(by_input).max(1) };
 
         let gangs = self.nodes.div_ceil(usual).max(1);
         let from_this_wave = self.sub_shuffles.saturating_sub(sub_shuffle.index / gangs * gangs);
@@ -109,6 +124,18 @@ fn max_useful_width(task: &Task, tuning: &Tuning) -> u32 {
 pub(super) fn max_readers(task: &Task) -> usize {
     let portions = fetched_bytes(task).div_ceil(MIN_MEMBER_INPUT_BYTES);
     portions.min(task.sub_shuffle.inputs().into()) as usize
+}
+
+/// Whether `running` has a small gang, and so much input left that one more reader would shorten it.
+/// Without help, the job would wait for the slowest of its many gangs.
+pub(super) fn is_worth_helping(running: &RunningAttempt) -> bool {
+    let (Attempt { task, tuning, .. }, width) = (&*running.attempt, running.gang.len() as u64);
+    let left_bytes = (1.0 - running.progress.done) * fetched_bytes(task) as f64;
+    task.sub_shuffle.siblings >= MIN_SIBLINGS
+        && !running.is_copy()
+        && running.desired_width <= MAX_SMALL_GANG
+        && width < tuning.narrow_gang_width
+        && left_bytes as u64 / (width + 1) >= tuning.member_input_bytes
 }
 
 fn chunk_bytes(task: &Task) -> u64 {

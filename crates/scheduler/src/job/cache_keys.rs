@@ -5,6 +5,7 @@
 
 use std::{ops::Range, sync::Arc};
 
+use gridshift_grid::Region;
 use gridshift_reuse::{Declaration, ResultDescription};
 use gridshift_shuffle::Task;
 use gridshift_storage::{Cache, CacheKey, DeclarationId, Sha256, panics};
@@ -113,20 +114,37 @@ pub(crate) struct Precomputation {
     pub declared: Arc<ResultDescription>,
     /// The key and the size of the precomputed statistics together with the job's own.
     pub candidate: CacheCandidate,
+    /// Set if only this part of `declared` is to be computed, since other results have the rest.
+    pub within: Option<Region>,
 }
 
 impl Precomputation {
+    /// The same for sub-shuffle `index` of `plan`, with only the cells in `region`.
+    pub fn only(&self, plan: &JobPlan, index: u64, region: Region) -> Option<Self> {
+        let Self { declaration, declared, .. } = self;
+        let task = declaration.task(&plan.physical, &plan.task_at(index), true, Some(&region))?;
+        let description = ResultDescription::of(&task)?;
+        Some(Self {
+            declaration: declaration.clone(),
+            declared: declared.clone(),
+            candidate: CacheCandidate::new(&task, Some(&description), Some(declaration.id)),
+            within: Some(region),
+        })
+    }
+
     /// `None` unless the `declaration` applies to the `request`, and its statistics would contain it.
     fn of(declaration: &Arc<Declaration>, plan: &JobPlan, request: &Task) -> Option<Self> {
-        let task = declaration.task(&plan.physical, request, true)?;
+        let task = declaration.task(&plan.physical, request, true, None)?;
         let description = ResultDescription::of(&task);
         let candidate = CacheCandidate::new(&task, description.as_ref(), Some(declaration.id));
         let statistics = ResultDescription::under(candidate.key, &task)?;
-        let declared = ResultDescription::of(&declaration.task(&plan.physical, request, false)?)?;
+        let declared = declaration.task(&plan.physical, request, false, None)?;
+        let declared = ResultDescription::under(candidate.key, &declared)?;
         (statistics.contains(&ResultDescription::of(request)?)).then(|| Self {
             declaration: declaration.clone(),
             declared: declared.into(),
             candidate,
+            within: None,
         })
     }
 }

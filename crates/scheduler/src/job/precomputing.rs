@@ -1,6 +1,6 @@
 //! Whether a job's sub-shuffles precompute statistics, and what has come of that (journal 089).
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use gridshift_events::Event;
 use gridshift_failure::Failure;
@@ -8,12 +8,16 @@ use gridshift_reuse::ResultDescription;
 
 use super::{Job, Precomputation};
 
-/// Each sub-shuffle precomputes at most once, and after one failure none does. So precomputing can
-/// delay a job, but never keep it from finishing.
+/// How often one sub-shuffle may precompute bands that lie apart, with cached ones between them.
+const MAX_ROUNDS: u32 = 3;
+
+/// Each sub-shuffle precomputes at most [`MAX_ROUNDS`] times, and after one failure none does. So
+/// precomputing can delay a job, but never keep it from finishing.
 #[derive(Clone, Default)]
 pub(super) struct PrecomputeHistory {
-    /// The sub-shuffles whose statistics are made, and that have yet to be derived from them.
-    finished: BTreeSet<u64>,
+    /// The sub-shuffles whose statistics are made, and that have yet to be derived from them. Each has
+    /// the number of attempts that have made some.
+    finished: BTreeMap<u64, u32>,
     /// Why the job no longer precomputes.
     failure: Option<Failure>,
     /// How many sub-shuffles have precomputed the statistics of a declaration.
@@ -36,10 +40,17 @@ impl Job {
 
     /// The statistics that sub-shuffle `index` may precompute. They come with the cache keys.
     pub(crate) fn precomputation(&self, index: u64) -> Option<&Arc<Precomputation>> {
-        self.cache_keys.precomputation(index).filter(|_| self.may_precompute(index))
+        let may_precompute = self.precomputing.failure.is_none() && self.rounds_left(index) > 0;
+        self.cache_keys.precomputation(index).filter(|_| may_precompute)
     }
 
-    /// Whether sub-shuffle `index` may still be computed as part of a wider task.
+    /// How many more attempts at sub-shuffle `index` may precompute declared statistics.
+    pub(crate) fn rounds_left(&self, index: u64) -> u32 {
+        let rounds = if self.is_fill() { 1 } else { MAX_ROUNDS };
+        rounds.saturating_sub(self.precomputing.finished.get(&index).copied().unwrap_or(0))
+    }
+
+    /// Whether sub-shuffle `index` may still be computed as part of a task that other jobs share.
     pub(crate) fn may_precompute(&self, index: u64) -> bool {
         self.precomputing.failure.is_none() && !self.has_precomputed(index)
     }
@@ -53,12 +64,13 @@ impl Job {
 
     /// Whether sub-shuffle `index` has made its statistics, and has yet to be derived from them.
     pub(crate) fn has_precomputed(&self, index: u64) -> bool {
-        self.precomputing.finished.contains(&index)
+        self.precomputing.finished.contains_key(&index)
     }
 
     pub(crate) fn on_precomputed(&mut self, index: u64, is_declared: bool) {
-        self.precomputing.finished.insert(index);
-        self.precomputing.computed += u64::from(is_declared);
+        let rounds = self.precomputing.finished.entry(index).or_default();
+        *rounds += 1;
+        self.precomputing.computed += u64::from(is_declared && *rounds == 1);
     }
 
     pub(crate) fn on_derived_from_statistics(&mut self) {

@@ -5,6 +5,7 @@ mod places;
 mod retries;
 mod side_by_side;
 mod six_hundred_nodes;
+mod stripes;
 mod unequal_nodes;
 mod work;
 
@@ -17,7 +18,7 @@ use gridshift_local_cache::{ChunkKey, LocalCacheStatus};
 use gridshift_plan::RequestFlags;
 use gridshift_runtime::{AttemptId, Capacity, NodeId, Peer};
 use gridshift_shuffle::{AttemptStatus, LeaderStatus, Outcome, Progress, Reuse, WorkerStatus};
-use gridshift_storage::{Claim, Costs, Counts, OsStores, StoreId};
+use gridshift_storage::{Claim, Costs, Counts, Location, OsStores, StoreId};
 use gridshift_tuning::Timeouts;
 use tokio::time::Instant;
 
@@ -238,6 +239,10 @@ fn yearly_p90(years: &str) -> RequestFlags {
 
 async fn job_asking(grid: &str, id: u64, user: &str, variable: u64, flags: &RequestFlags) -> Job {
     let source = format!("synth://?years=1980..2024&grid={grid}&seed={variable}").parse().unwrap();
+    job_reading(source, id, user, flags).await
+}
+
+async fn job_reading(source: Location, id: u64, user: &str, flags: &RequestFlags) -> Job {
     let request = flags.clone().to_plan().unwrap();
     let catalog = open_catalog(&OsStores, &source, &(&request).into()).await.unwrap();
     let plan = JobPlan::new(&*catalog, &request, &OsStores).unwrap();

@@ -79,6 +79,11 @@ impl Bucket {
             bucket.put_source(index, zarr::metadata(&input.workload, None));
             bucket.put_source(index, zarr::chunks(input));
         }
+        for (index, input) in inputs.iter().enumerate() {
+            if input.workload.is_striped && input.workload.format == SourceFormat::Synthetic {
+                bucket.put_source(index, zarr::metadata(&input.workload, None));
+            }
+        }
         Arc::new(bucket)
     }
 

@@ -27,7 +27,7 @@ use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    Scenario, SimEvent,
+    Scenario, SimEvent, SourceFormat,
     host::{
         bucket::Bucket,
         cache_disk::{CacheFiles, SimCacheDisk},
@@ -35,6 +35,7 @@ use crate::{
         locations::cluster,
         network::SimNetwork,
         source::{InputData, SimSource},
+        zarr,
     },
     world::{
         World,
@@ -260,6 +261,17 @@ impl Host for SimProcess {
     }
 }
 
+impl SimProcess {
+    /// The index of the workload whose source is at `location`, if a [`SimSource`] makes its chunks.
+    fn simulated_input(&self, location: &Location) -> Option<u64> {
+        if let Ok(Some(Synthetic { seed, .. })) = Synthetic::at(location) {
+            return Some(seed);
+        }
+        let index = zarr::workload_at(location)?;
+        (self.sim.data[index].workload.format == SourceFormat::Synthetic).then_some(index as u64)
+    }
+}
+
 #[async_trait]
 impl StoreProvider for SimProcess {
     fn store(&self, location: &Location) -> gridshift_storage::Result<Arc<dyn ObjectStore>> {
@@ -273,11 +285,13 @@ impl StoreProvider for SimProcess {
     }
 
     fn store_id(&self, location: &Location) -> Option<StoreId> {
-        let Ok(Some(Synthetic { seed: workload, .. })) = Synthetic::at(location) else {
-            return StoreId::of(location);
-        };
+        let Some(workload) = self.simulated_input(location) else { return StoreId::of(location) };
         let store = self.sim.data[workload as usize].workload.store;
         Some(StoreId(store.map_or(u64::MAX, |store| store.id)))
+    }
+
+    fn min_stripe_bytes(&self, location: &Location) -> Option<u64> {
+        self.sim.data[zarr::workload_at(location)?].workload.min_stripe_bytes()
     }
 
     /// A bucket has no links.
@@ -293,8 +307,8 @@ impl SourceOpener for SimProcess {
         absent: AbsentChunks,
         _: RecentSince,
     ) -> gridshift_formats::Result<Arc<dyn Source>> {
-        let (Some(Synthetic { seed: workload, .. }), SourceArray::Synthetic(_)) =
-            (Synthetic::at(array.location())?, array)
+        let (Some(workload), SourceArray::Synthetic(_) | SourceArray::Zarr(_)) =
+            (self.simulated_input(array.location()), array)
         else {
             return array.open(self, absent);
         };

@@ -194,6 +194,7 @@ impl SimSource {
         let values =
             self.data.hour_in(input.index[0], version).skip((rows.start * columns) as usize);
         let cells = (rows.start * columns..rows.end * columns).zip(values);
+        let cells = cells.filter(|(cell, _)| input.region.0[2].contains(&(cell % columns)));
         for ((cell, value), bytes) in cells.zip(into.as_chunks_mut().0) {
             *bytes = if read.contains(&(cell / columns)) { value } else { POISON }.to_ne_bytes();
         }

@@ -23,9 +23,14 @@ pub(crate) fn folder(index: usize) -> String {
     format!("{SOURCE_PREFIX}{index}.zarr")
 }
 
+/// The index of the workload whose source is at `location`, if that is a [`folder`].
+pub(crate) fn workload_at(location: &Location) -> Option<usize> {
+    location.to_string().rsplit_once(SOURCE_PREFIX)?.1.strip_suffix(".zarr")?.parse().ok()
+}
+
 /// Half of all workloads are compressed, since that takes another path through the reader.
 fn is_compressed(workload: &Workload) -> bool {
-    workload.hours.is_multiple_of(2)
+    workload.hours.is_multiple_of(2) && !workload.is_striped
 }
 
 /// The metadata and coordinates of the workload's source, by key, after `change` if there is one.
@@ -97,6 +102,10 @@ impl StoreProvider for MetadataOnly<'_> {
                 .expect("memory answers at once");
         }
         Ok(Arc::new(store))
+    }
+
+    fn min_stripe_bytes(&self, _: &Location) -> Option<u64> {
+        self.0.min_stripe_bytes()
     }
 
     async fn resolve_links(&self, location: &Location) -> Result<Location> {

@@ -355,6 +355,29 @@ impl Scenario {
         self.with_spare_memory(spare_bytes)
     }
 
+    /// Has every input read in stripes. All nodes get one size, with as much spare memory as before.
+    #[must_use]
+    pub fn with_stripes(mut self) -> Self {
+        let spare_bytes = self.capacity.memory_bytes - self.min_memory_bytes(self.capacity);
+        self.workloads.iter_mut().for_each(|workload| workload.is_striped = true);
+        self.other_sizes.clear();
+        self.with_spare_memory(spare_bytes)
+    }
+
+    /// Generates one of the other kinds of random scenario, with every input read in stripes.
+    pub fn draw_with_stripes(seed: u64) -> Self {
+        let scenario = match seed % 10 {
+            0 => Self::draw(seed).with_zarr_sources(None),
+            1 => Self::draw_with_shared_source(seed),
+            2 | 3 => Self::draw_with_precomputing(seed),
+            4 => Self::draw_with_formulas(seed),
+            5 => Self::draw_with_gaps(seed),
+            6 => Self::draw_with_neighbourhoods(seed),
+            _ => Self::draw(seed),
+        };
+        scenario.with_stripes()
+    }
+
     /// Gives each node `spare_bytes` more memory than the minimum that the engine asks for.
     #[must_use]
     pub fn with_spare_memory(mut self, spare_bytes: u64) -> Self {

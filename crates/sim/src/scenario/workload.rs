@@ -45,6 +45,9 @@ pub struct Workload {
     pub chunk_fault: Option<ChunkFault>,
     /// How the input is stored.
     pub format: SourceFormat,
+    /// Whether the input is uncompressed Zarr whose requests are so cheap that it is read in stripes.
+    /// In [`SourceFormat::Synthetic`], only its metadata is stored.
+    pub is_striped: bool,
     /// The store that holds a synthetic input, if its bandwidth is limited. The scenario's
     /// [`InputStore`](crate::InputStore) must then be one of objects.
     pub store: Option<SharedStore>,
@@ -133,6 +136,7 @@ impl Workload {
             pattern: ValuePattern::Noise,
             chunk_fault: None,
             format: SourceFormat::Synthetic,
+            is_striped: false,
             store: None,
         }
     }
@@ -173,6 +177,7 @@ impl Workload {
             pattern: pick(rng, [Noise, Trend, Rain, Sparse, Adversarial]),
             chunk_fault: rng.random_ratio(1, 6).then(|| pick(rng, chunk_faults)),
             format: SourceFormat::Synthetic,
+            is_striped: false,
             store: None,
         }
     }
@@ -221,6 +226,11 @@ impl Workload {
         }
     }
 
+    /// What its store says that a stripe should read of each chunk: two or three rows.
+    pub(crate) fn min_stripe_bytes(&self) -> Option<u64> {
+        self.is_striped.then_some(256)
+    }
+
     /// All reductions of the request.
     pub(crate) fn reductions(&self) -> impl Iterator<Item = &Reduction> {
         self.reduce.iter().chain(&self.more_reductions)
@@ -230,7 +240,7 @@ impl Workload {
     /// scenario.
     pub(crate) fn source(&self, index: usize) -> String {
         let index = self.input_of.unwrap_or(index);
-        if self.format != SourceFormat::Synthetic {
+        if self.format != SourceFormat::Synthetic || self.is_striped {
             return locations::location(&zarr::folder(index)).to_string();
         }
         let years = if self.hours > 8760 { "2019..2063" } else { "2019" };

@@ -10,4 +10,5 @@ mod recovery;
 mod seeds;
 mod store_sharing;
 mod stragglers;
+mod stripes;
 mod zarr_sources;

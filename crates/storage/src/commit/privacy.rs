@@ -170,6 +170,10 @@ impl StoreProvider for WithoutPrivateResults<'_> {
         self.0.store_id(location)
     }
 
+    fn min_stripe_bytes(&self, location: &Location) -> Option<u64> {
+        self.0.min_stripe_bytes(location)
+    }
+
     async fn resolve_links(&self, location: &Location) -> Result<Location> {
         self.0.resolve_links(location).await
     }

@@ -12,7 +12,7 @@ use serde::Serialize;
 
 use crate::{Error, NodeOptions};
 
-/// An estimate that is given no cluster assumes one node for this much input of a sub-shuffle.
+/// An estimate that is given no cluster assumes one node for this much input of a slice of time.
 const ASSUMED_NODE_BYTES: u64 = 64 << 30;
 
 /// What a job will cost.
@@ -75,10 +75,13 @@ pub(crate) fn estimate_with(
     let tuning = Tuning::default();
     let node = Capacity { scratch_bytes: 1 << 60, ..NodeOptions::defaults(1).capacity() };
     let nodes = plan.largest().map(|task| {
-        let bytes = task.sub_shuffle.elements() * task.pipeline.element_bytes();
-        bytes
-            .div_ceil(ASSUMED_NODE_BYTES)
-            .min(GangDemand::alone(node).desired_width(&task, &tuning).into()) as usize
+        let (bytes, siblings) = (
+            task.sub_shuffle.elements() * task.pipeline.element_bytes(),
+            task.sub_shuffle.siblings,
+        );
+        let width = u64::from(GangDemand::alone(node).desired_width(&task, &tuning));
+        let useful = (width * siblings).min(tuning.wide_gang_width);
+        bytes.saturating_mul(siblings).div_ceil(ASSUMED_NODE_BYTES).min(useful) as usize
     });
     let nodes = nodes.max().unwrap_or(1).max(1);
     match estimate_on(plan, stores, nodes, node, tuning) {

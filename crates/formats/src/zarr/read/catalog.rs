@@ -93,7 +93,13 @@ impl ZarrCatalog {
         if is_there {
             Box::pin(old_result::check(stores, location, query)).await?;
         }
-        catalog
+        let mut catalog = catalog?;
+        let variables = catalog.schema.dataset.variables.values_mut();
+        for parts in variables.filter_map(|variable| variable.parts.as_mut()) {
+            parts.min_stripe_bytes =
+                stores.min_stripe_bytes(location).unwrap_or(parts.min_stripe_bytes);
+        }
+        Ok(catalog)
     }
 
     /// Like [`Self::open`], given a reader of the source's objects.
