@@ -80,6 +80,6 @@ pub use schema::{
     coordinate::Coordinate,
     view::{CoordinateOrigin, CoordinateView, OriginAxis},
 };
-pub use sub_shuffle::{Boxes, CommonCells, ShardShape, SubShuffle};
+pub use sub_shuffle::{Boxes, CommonCells, ShardShape, StoredPiece, SubShuffle};
 pub use view::{View, ViewedAxis};
 pub use weighting::{MatrixAxes, Weighting};

@@ -312,9 +312,9 @@ impl Pipeline {
     }
 
     /// The input, the reductions and their minimum count, if the pipeline does no more than reduce
-    /// one variable of the source and write all the arrays that this gives.
+    /// one variable of the source and write all the arrays that this gives. The input may have a view.
     pub fn single_aggregate(&self) -> Option<(&PipelineInput, &[Reduction], MinCount)> {
-        let (Some(input), [branch]) = (self.stored_input(), &self.program.branches[..]) else {
+        let (Some(input), [branch]) = (self.viewed_input(), &self.program.branches[..]) else {
             return None;
         };
         let is_plain = self.program == Program::new(branch.reductions.clone(), branch.min_count);

@@ -6,7 +6,7 @@
 
 use gridshift_formats::ResultEncoder;
 use gridshift_grid::{Encoding, Region, index::product};
-use gridshift_plan::{CommonCells, SubShuffle};
+use gridshift_plan::{CommonCells, StoredPiece, SubShuffle};
 use gridshift_reduce::{Finisher, MinCount, OutputArray, Reduction, StatisticKey, output_arrays};
 use gridshift_runtime::PROTOCOL_VERSION;
 use gridshift_shuffle::Task;
@@ -46,6 +46,8 @@ pub struct ResultDescription {
     is_precomputed: bool,
     statistics: Vec<ResultStatistic>,
     pub(crate) sub_shuffle: SubShuffle,
+    /// Set if the selection has gaps. Such a result can be made from others, but no other from it.
+    pieces: Option<Vec<StoredPiece>>,
     pub(crate) encoder: ResultEncoder,
     /// The number of layers of each result array. The last array is the count.
     pub(crate) layers: Vec<u64>,
@@ -67,10 +69,17 @@ pub(crate) struct Layer {
 
 /// What a wanted result can take from a cached one.
 pub(crate) struct Overlap {
-    /// `ours` are the wanted result's, and `theirs` the cached one's.
-    pub cells: CommonCells,
+    /// `ours` are the wanted result's, and `theirs` the cached one's. No two have one of `ours` in common.
+    pub cells: Vec<CommonCells>,
     /// For each wanted statistic, where it goes, and where the cached result has it, if it does.
     pub layers: Vec<(Layer, Option<Origin>)>,
+}
+
+impl Overlap {
+    /// The parts of these wanted `cells` that the cached result has.
+    pub fn within_ours(&self, cells: &Region) -> impl Iterator<Item = CommonCells> {
+        self.cells.iter().filter_map(|common| common.within_ours(cells))
+    }
 }
 
 /// Where a cached result has a wanted statistic.
@@ -101,6 +110,10 @@ impl ResultDescription {
         let engine = (env!("CARGO_PKG_VERSION"), ANSWERS_VERSION);
         let family = (engine, source.clone().unconfined().identity(), absent_chunks, encoding);
         let location = source.location();
+        let pieces = match &input.view {
+            Some(view) => Some(sub_shuffle.stored_pieces(view)?),
+            None => None,
+        };
         let description = Self {
             family: postcard::to_stdvec(&family).expect("a task is plain data"),
             min_count,
@@ -111,6 +124,7 @@ impl ResultDescription {
             is_precomputed: false,
             statistics: ResultStatistic::all(reduce, encoding)?,
             sub_shuffle: sub_shuffle.clone(),
+            pieces,
             encoder: encoder.clone(),
             layers: output_arrays(reduce, encoding).iter().map(|array| array.layers).collect(),
         };
@@ -119,9 +133,10 @@ impl ResultDescription {
         fits.then_some(description)
     }
 
-    /// The description of `task`'s result, which is cached under `key`.
+    /// The description of `task`'s result, which is cached under `key`, if others can be made from it.
     pub fn under(key: CacheKey, task: &Task) -> Option<Self> {
-        Some(Self { is_precomputed: key.declaration().is_some(), ..Self::of(task)? })
+        let description = Self::of(task).filter(|own| own.pieces.is_none())?;
+        Some(Self { is_precomputed: key.declaration().is_some(), ..description })
     }
 
     /// The description that is stored with the result under `key`, unless it is absent or damaged.
@@ -181,20 +196,50 @@ impl ResultDescription {
         } else {
             (self.min_count, self.is_confined) == (cached.min_count, cached.is_confined)
         };
+        let intersects = |own: &SubShuffle| own.intersects(&cached.sub_shuffle);
         is_usable
-            && self.sub_shuffle.intersects(&cached.sub_shuffle)
+            && cached.pieces.is_none()
+            && self.pieces.as_ref().map_or_else(
+                || intersects(&self.sub_shuffle),
+                |pieces| pieces.iter().any(|piece| intersects(&piece.stored)),
+            )
             && self.family == cached.family
+    }
+
+    /// Whether its selection has gaps.
+    pub(crate) fn has_gaps(&self) -> bool {
+        self.pieces.is_some()
+    }
+
+    /// The input chunks that it has in common with `cached`, as pairs of its own number and the other's.
+    /// Each of the other's comes once. `None` if there are none, or if the two disagree about a chunk.
+    pub(crate) fn common_inputs(&self, cached: &Self) -> Option<Vec<(u32, u32)>> {
+        let (Some(pieces), cached) = (&self.pieces, &cached.sub_shuffle) else {
+            return Some(self.sub_shuffle.common_inputs(&cached.sub_shuffle)?.collect());
+        };
+        let overlapping = pieces.iter().filter(|piece| piece.stored.intersects(cached));
+        let of_pieces = overlapping.map(|piece| piece.common_inputs(cached));
+        let mut common = of_pieces.collect::<Option<Vec<_>>>()?.concat();
+        common.sort_by_key(|&(_, theirs)| theirs);
+        common.dedup_by_key(|&mut (_, theirs)| theirs);
+        Some(common).filter(|common| !common.is_empty())
+    }
+
+    /// Whether `overlap` has each of this result's cells.
+    fn is_all(&self, overlap: &Overlap) -> bool {
+        let common = overlap.cells.iter().map(|common| common.ours.elements());
+        common.sum::<u64>() == self.sub_shuffle.cells().elements()
     }
 
     /// Whether this result has every cell of `wanted`, though perhaps with other statistics.
     pub fn has_cells_of(&self, wanted: &Self) -> bool {
-        wanted.overlap(self).is_some_and(|overlap| overlap.cells.ours == wanted.sub_shuffle.cells())
+        wanted.overlap(self).is_some_and(|overlap| wanted.is_all(&overlap))
     }
 
     /// Whether this result has every value of `wanted`.
     pub fn contains(&self, wanted: &Self) -> bool {
-        wanted.overlap(self).is_some_and(|Overlap { cells, layers }| {
-            cells.ours == wanted.sub_shuffle.cells() && layers.iter().all(|layer| layer.1.is_some())
+        wanted.overlap(self).is_some_and(|overlap| {
+            wanted.is_all(&overlap) && overlap.layers.iter().all(|layer| layer.1.is_some())
         })
     }
 
@@ -235,8 +280,10 @@ impl ResultDescription {
             for (boxes, _) in
                 uncovered.iter_mut().zip(layers).filter(|(_, layer)| layer.1.is_some())
             {
-                adds |= boxes.iter().any(|region| region.intersect(&cells.ours).is_some());
-                *boxes = boxes.iter().flat_map(|region| subtract(region, &cells.ours)).collect();
+                for CommonCells { ours, .. } in &cells {
+                    adds |= boxes.iter().any(|region| region.intersect(ours).is_some());
+                    *boxes = boxes.iter().flat_map(|region| subtract(region, ours)).collect();
+                }
             }
             chosen.extend(adds.then_some(at));
             if chosen.len() > MAX_SOURCES
@@ -256,8 +303,17 @@ impl ResultDescription {
         if !self.may_overlap(cached) {
             return None;
         }
-        let cells = self.sub_shuffle.common_cells(&cached.sub_shuffle)?;
-        let region = self.sub_shuffle.region().intersect(&cached.sub_shuffle.region())?;
+        let cells: Vec<_> = match &self.pieces {
+            Some(all) => {
+                all.iter().filter_map(|own| own.common_cells(&cached.sub_shuffle)).collect()
+            }
+            None => self.sub_shuffle.common_cells(&cached.sub_shuffle).into_iter().collect(),
+        };
+        // Statistics can differ only along the reduced axes, which have no gaps.
+        let mut region = cached.sub_shuffle.region_of(&cells.first()?.theirs);
+        for (axis, own) in self.sub_shuffle.reduced_indices() {
+            region.0[axis] = own.start.max(region.0[axis].start)..own.end.min(region.0[axis].end);
+        }
         let find = |key: &StatisticKey, finisher| {
             let kept = cached.statistics.iter().find(|kept| kept.key.agrees(key, &region))?;
             Some(Origin { place: kept.place, finisher })

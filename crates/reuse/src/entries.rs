@@ -19,6 +19,9 @@ use crate::{
 /// How many entries are read at once. Each lists its files, which takes up to 100 kB.
 const MAX_ENTRIES_IN_FLIGHT: usize = 8;
 
+/// The description of an attempt's own result, and that of a cached one which has some of it.
+type WantedAndCached<'a> = (&'a ResultDescription, &'a ResultDescription);
+
 /// Completes the result of `task` in the cache, once its owners have written its files. `manifest`
 /// must be the leader's own, made from inputs with these `versions`. Returns the result's size there.
 pub(crate) async fn keep(
@@ -111,7 +114,10 @@ impl CachedEntries {
     ) -> Option<(u64, Vec<CacheKey>)> {
         let sources = match self {
             Self::Same(entry) => return Some((entry.versions.partly_filled?.elements, Vec::new())),
-            Self::Containing(_) if partly_filled.is_empty() => return None,
+            // The task's view could not read the inputs of those results again.
+            Self::Containing(all) if partly_filled.is_empty() || all.wanted.has_gaps() => {
+                return None;
+            }
             Self::Containing(derivation) => &derivation.sources,
         };
         let (mut sum, mut keys) = (0_u64, Vec::new());
@@ -138,7 +144,10 @@ impl CachedEntries {
             Self::Same(entry) => vec![(&**entry, None)],
             Self::Containing(derivation) => {
                 let sources = derivation.sources.iter();
-                sources.map(|source| (&source.entry, Some(&source.description))).collect()
+                let of_source = |source: &'a CachedSource| {
+                    (&source.entry, Some((&derivation.wanted, &source.description)))
+                };
+                sources.map(of_source).collect()
             }
         };
         let (is_at_rest, mut settled) = (!now.iter().any(|version| version.is_recent()), vec![]);
@@ -176,16 +185,17 @@ impl<'a> SettledResult<'a> {
     fn of(
         task: &Task,
         entry: &'a CacheEntry,
-        description: Option<&ResultDescription>,
+        description: Option<WantedAndCached>,
         versions: &'a [Version],
     ) -> Option<Self> {
         let listed_inputs = match description {
-            None => ResultDescription::of(task).map_or(0, |own| own.listed_inputs()),
-            Some(description) => {
-                let cached = &description.sub_shuffle;
-                let common = task.sub_shuffle.common_inputs(cached)?.size_hint().0;
-                let is_same = common == versions.len() && common == cached.inputs() as usize;
-                is_same.then(|| description.listed_inputs())?
+            None => ResultDescription::under(entry.key, task).map_or(0, |own| own.listed_inputs()),
+            Some((wanted, cached)) => {
+                let common = wanted.common_inputs(cached)?;
+                let is_same = common.len() == versions.len()
+                    && common.len() == cached.inputs() as usize
+                    && common.iter().all(|(ours, theirs)| ours == theirs);
+                is_same.then(|| cached.listed_inputs())?
             }
         };
         Some(Self { entry, versions, is_listed: listed_inputs > 0 })
@@ -202,26 +212,26 @@ impl<'a> SettledResult<'a> {
 /// Whether the attempt's inputs had the versions `now` when `entry` was computed. A result that is
 /// not the attempt's own comes with its `description`.
 async fn had_versions(
-    ShardCopier { cache, worker, attempt, priority, .. }: &ShardCopier,
+    ShardCopier { cache, worker, priority, .. }: &ShardCopier,
     entry: &CacheEntry,
-    description: Option<&ResultDescription>,
+    description: Option<WantedAndCached<'_>>,
     now: &[Version],
 ) -> Result<bool, Outcome> {
-    let Some(description) = description else { return Ok(entry.versions.matches(now)) };
-    let (key, cached) = (entry.key, &description.sub_shuffle);
-    let (inputs, budgets) = (cached.inputs() as usize, &worker.budgets);
-    let common = attempt.task.sub_shuffle.common_inputs(cached);
-    let common = common.ok_or(Outcome::BadCacheEntry(key))?;
-    // The list is held twice: as it is stored, and parsed.
-    let bytes = (2 * size_of::<Version>() * inputs) as u64;
+    let Some((wanted, cached)) = description else { return Ok(entry.versions.matches(now)) };
+    let (key, inputs, budgets) = (entry.key, cached.inputs() as usize, &worker.budgets);
+    // The list is held twice: as it is stored, and parsed. The common inputs take as much again.
+    let bytes = (4 * size_of::<Version>() * inputs) as u64;
     let reserving = budgets.memory_queue.reserve(bytes.min(budgets.memory.capacity()), priority);
     let _list = budgets.buffer_pool.buffer(reserving.await, 0);
-    let mut versions = if common.size_hint().0 == inputs {
+    let common = wanted.common_inputs(cached).ok_or(Outcome::BadCacheEntry(key))?;
+    let mut versions = if common.len() == inputs {
         vec![Version::ABSENT; inputs]
     } else {
         cache.versions(key, inputs).await?.ok_or(Outcome::BadCacheEntry(key))?
     };
     // The digest then matches only if the common inputs are unchanged and the list is intact.
-    common.for_each(|(ours, theirs)| versions[theirs as usize] = now[ours as usize]);
+    for (ours, theirs) in common {
+        versions[theirs as usize] = now[ours as usize];
+    }
     Ok(entry.versions.matches(&versions))
 }

@@ -85,13 +85,17 @@ impl Declaration {
         let (input, requested, _) = request.pipeline.single_aggregate()?;
         let is_declared =
             matches!(&input.origin, Origin::Source { variable } if *variable == self.variable);
-        if !is_declared || !self.is_of(request.stored_array()?.location()) {
+        if !is_declared || !self.is_of(request.arrays[0].location()) {
             return None;
         }
         let sub_shuffle = plan.widen(&request.sub_shuffle, self.period, within)?;
         let requested = requested.iter().filter(|_| with_requested);
         let reduce = Reduction::general_forms(self.reductions.iter().chain(requested));
-        for_cache(Task { sub_shuffle, ..request.clone() }, reduce, MinCount::default())
+        let mut task = Task { sub_shuffle, ..request.clone() };
+        if let Some(view) = &plan.stage_of(&task.sub_shuffle).pipeline.viewed_input()?.view {
+            task.pipeline.remove_view(view, &task.sub_shuffle.region());
+        }
+        for_cache(task, reduce, MinCount::default())
     }
 }
 

@@ -100,7 +100,10 @@ impl ResultCache for CacheService {
     ) -> BoxFuture<'a, Option<SubShuffle>> {
         Box::pin(async move {
             let cached = ResultDescription::load(&self.cache, key).await.ok()??;
-            ResultDescription::of(task)?.overlap(&cached).map(|_| cached.sub_shuffle)
+            ResultDescription::of(task)
+                .filter(|own| !own.has_gaps())?
+                .overlap(&cached)
+                .map(|_| cached.sub_shuffle)
         })
     }
 }

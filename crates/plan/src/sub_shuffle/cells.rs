@@ -59,6 +59,12 @@ impl SubShuffle {
         Region(self.slices.iter().zip(&cells.0).map(along).collect())
     }
 
+    /// Each reduced axis, with the source indices along it.
+    pub fn reduced_indices(&self) -> impl Iterator<Item = (usize, &Range<u64>)> {
+        let reduced = self.slices.iter().enumerate().filter(|(_, slice)| slice.groups.is_some());
+        reduced.map(|(axis, slice)| (axis, &slice.indices))
+    }
+
     /// The cells of `tile`. They lie at the origin of its result chunk, and the rest is padding.
     pub fn cells_of(&self, tile: u32) -> Region {
         Region(self.along(&self.tile_point(tile), AxisSlice::cells_of).collect())

@@ -3,6 +3,7 @@
 mod axis_slice;
 mod boxes;
 mod cells;
+mod gaps;
 mod parts;
 mod shapes;
 mod time_grouping;
@@ -23,7 +24,7 @@ pub(crate) use self::{
     parts::{AxisParts, round_outwards},
     time_grouping::TimeGrouping,
 };
-pub use self::{boxes::Boxes, cells::CommonCells, shapes::ShardShape};
+pub use self::{boxes::Boxes, cells::CommonCells, gaps::StoredPiece, shapes::ShardShape};
 
 /// An independent part of a stage: some tiles, and all the input chunks that they need. Dask calls
 /// it a partial rechunk. It is complete without its plan, and small enough to send to every node.

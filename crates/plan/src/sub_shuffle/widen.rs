@@ -47,7 +47,12 @@ impl PhysicalPlan {
         within: Option<&Region>,
     ) -> Option<SubShuffle> {
         let stage = self.stage_of(sub_shuffle);
-        let (time_axis, times, lengths) = stage.time_axis_and_lengths()?;
+        let (time_axis, times, mut lengths) = stage.time_axis_and_lengths()?;
+        let mut sub_shuffle = sub_shuffle.clone();
+        if let Some(view) = &stage.pipeline.viewed_input()?.view {
+            sub_shuffle = sub_shuffle.stored_hull(view)?;
+            lengths = view.0.iter().map(|axis| axis.chunks.extent()).collect();
+        }
         let (time, slices) = (&sub_shuffle.slices[time_axis], &sub_shuffle.slices);
         let extents = &time.groups.as_ref()?.extents;
         let label = |index| (index < times.count()).then(|| times.period_label(period, index));
@@ -83,7 +88,7 @@ impl PhysicalPlan {
         choose_tiles(&mut kept, tile_cells);
         choose_shards(&mut kept);
         let tile_count = product(slices.iter().map(|slice| slice.tiles.count()));
-        let widened = SubShuffle { slices, period_axis: None, ..sub_shuffle.clone() };
+        let widened = SubShuffle { slices, period_axis: None, ..sub_shuffle };
         (tile_count <= u32::MAX.into()).then_some(widened)
     }
 }

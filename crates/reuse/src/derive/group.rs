@@ -105,15 +105,22 @@ impl ShardGroup {
         let shard = cached.shard(file.shard);
         let len = chunk_bytes(&cached.tile(shard.tiles[0].0).chunk_shape, layers[file.array]);
         let mut chunk = self.buffer(derivation.memory.decoder_bytes, len as usize);
-        let needed = overlap.cells.within_ours(&self.cells).expect("the group needs this file");
+        let needed: Vec<_> = overlap.within_ours(&self.cells).collect();
         for (number, place) in &shard.tiles {
             let cells = cached.cells_of(*number);
-            let Some(common) = needed.within_theirs(&cells) else { continue };
+            let common: Vec<_> =
+                needed.iter().filter_map(|own| own.within_theirs(&cells)).collect();
+            if common.is_empty() {
+                continue;
+            }
             let tile = cached.tile(*number);
             (encoder.decode(file.array, &tile, place, &bytes, &mut chunk))
                 .map_err(|_| Outcome::BadCacheEntry(entry.key))?;
             let wanted = &derivation.wanted;
-            for into in wanted.sub_shuffle.tiles_holding(&common.ours) {
+            let targets = common.iter().flat_map(|common| {
+                wanted.sub_shuffle.tiles_holding(&common.ours).map(move |into| (common, into))
+            });
+            for (common, into) in targets {
                 let Some((shard, position)) = self.find(into) else { continue };
                 let into_cells = wanted.sub_shuffle.cells_of(into);
                 let piece = common.within_ours(&into_cells).expect("the tile holds some of them");

@@ -42,7 +42,7 @@ const TILE_LIST_BYTES: u64 = 128;
 
 /// How a task's result is made from cached results that together contain it.
 pub(crate) struct Derivation {
-    wanted: ResultDescription,
+    pub(crate) wanted: ResultDescription,
     arrays: Vec<TileArray>,
     pub(crate) sources: Vec<CachedSource>,
     memory: DeriveMemory,
@@ -223,7 +223,7 @@ impl Derivation {
         let boxes: Vec<_> = shards.map(|shard| cells_of(wanted, &wanted.shard(shard))).collect();
         for (source, CachedSource { description, overlap, .. }) in self.sources.iter().enumerate() {
             let (cached, counts) = (&description.sub_shuffle, description.layers.len() - 1);
-            let common = boxes.iter().filter_map(|cells| overlap.cells.within_ours(cells));
+            let common = boxes.iter().flat_map(|cells| overlap.within_ours(cells));
             let tiles = common.flat_map(|common| cached.tiles_holding(&common.theirs));
             for shard in tiles.map(|tile| cached.shard_of(tile)) {
                 let arrays =
