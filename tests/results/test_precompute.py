@@ -442,3 +442,38 @@ def test_what_the_operator_read_through_a_redirect_reaches_no_token_holder(site,
         assert site.run(source, *P90)["sub_shuffles_precomputed"] == 1
         plan = users.command("bo", "plan", source, *P10, f"--cluster={users.folder}")
         assert plan["sub_shuffles_from_statistics"] == 0
+
+
+ACROSS_THE_MERIDIAN = "--sel=lon=310..,..70"
+
+
+@pytest.fixture
+def globe():
+    weather = archives.weather(365, (12, 16))
+    return weather.assign_coords(lon=np.arange(16) * 22.5)
+
+
+@pytest.mark.parametrize("chunks", [{}, {"lat": 5, "lon": 8}], ids=["maps", "tiles"])
+def test_a_region_across_the_prime_meridian_makes_and_uses_statistics(site, globe, chunks):
+    source = archives.write(globe, site.home / "globe.zarr", {"time": 5} | chunks)
+    site.declare(source)
+    first = site.run(source, *P90, ACROSS_THE_MERIDIAN, "--isel=lat=1:4")
+    assert first["sub_shuffles_precomputed"] == first["sub_shuffles"]
+    for request in [("--isel=lon=3:12",), ("--sel=lon=260..,..30", "--chunks=lat=2,lon=3")]:
+        assert site.run(source, *P10, "--isel=lat=0:5", *request)["input_chunks"] == 0
+
+    zarr.open_array(source / "t2m", mode="r+")[100, 2, 15] = -1000
+    corrected = site.run(source, *IN_2019, "--reduce=min", ACROSS_THE_MERIDIAN, "--isel=lat=1:4")
+    assert corrected["input_chunks"] > 0
+
+
+def test_a_cached_globe_answers_a_region_across_the_prime_meridian(site, globe):
+    source = archives.write(globe, site.home / "globe.zarr", {"time": 1, "lon": 3})
+    site.run(source, *P90, "--chunks=lat=5,lon=7")
+    assert site.run(source, *P90, ACROSS_THE_MERIDIAN, "--chunks=lon=4")["input_chunks"] == 0
+
+
+def test_no_chunk_between_the_two_sides_of_the_meridian_is_read_for_statistics(site, globe):
+    source = archives.write(globe, site.home / "globe.zarr", {"time": 5, "lon": 4})
+    site.declare(source)
+    assert site.run(source, *P90, ACROSS_THE_MERIDIAN, "--chunks=lon=all")["input_chunks"] == 2 * 73

@@ -71,7 +71,7 @@ pub use options::{
 };
 pub use physical::{
     Explain, LARGE_CHUNK_BYTES, Output, OutputPart, PhysicalPlan, ResultPeriod, ResultStorage,
-    Stage,
+    SeriesCopy, Stage,
 };
 pub use pipeline::{InputAxis, Origin, Pipeline, PipelineInput, Reader};
 pub use schema::{

@@ -86,7 +86,7 @@ def _chunks_along(
     if origin := origin_of(node):
         if dim in origin.chunks:
             yield origin.chunks[dim], is_changed, True
-    elif node.op == "rechunk" and dim in fields["chunks"]:
+    elif node.op == "rechunk" and fields["chunks"].get(dim, "auto") != "auto":
         yield fields["chunks"][dim], is_changed, False
     elif node.op == "relabel":
         change = fields["change"] if isinstance(fields["change"], dict) else {}

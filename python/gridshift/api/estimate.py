@@ -42,6 +42,8 @@ class Plan:
     queue_s: float | None = None
     """The part of `wait_s` in which the cluster works for other jobs."""
     jobs_ahead: int | None = None
+    series_copy: dict[str, Any] | None = None
+    """If a copy in series would be far cheaper: its `chunks`, and the `bytes_read` from it."""
 
     @classmethod
     def from_report(cls, report: Report) -> Self:
@@ -65,13 +67,17 @@ class Plan:
 
     def _repr_html_(self) -> str:
         rows = "".join(
-            f'<tr><th style="text-align:left">{name}</th><td>{value}</td></tr>'
+            f'<tr><th style="text-align:left">{name}</th><td>{html.escape(value)}</td></tr>'
             for name, value in self._rows().items()
         )
         return f"<pre>{html.escape(escape(self.explain))}</pre><table>{rows}</table>"
 
     def _rows(self) -> dict[str, str]:
         wait = {} if self.wait_s is None else {"wait, roughly": f"{self.wait_s:,.1f} s"}
+        copy = {}
+        if self.series_copy:
+            chunks, read = self.series_copy["chunks"], size(self.series_copy["bytes_read"])
+            copy["or read"] = f"about {read} from a copy in chunks of {escape(chunks)}"
         return {
             "sub-shuffles": f"{self.sub_shuffles:,}",
             "input chunks": f"{self.input_chunks:,}",
@@ -79,6 +85,7 @@ class Plan:
             "tiles/sub-shuffle": f"{self.tiles:,}",
             "passes": f"{self.passes:,}",
             "read": size(self.bytes_read),
+            **copy,
             "send, roughly": size(self.bytes_sent),
             "spill, roughly": size(self.bytes_spilled),
             "write": size(self.bytes_written),

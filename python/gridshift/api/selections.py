@@ -159,12 +159,17 @@ class Selections(InPlace, MeetingLabels, Elementwise):
         """Sets the tiles: a length, -1 for all, or for time "year", "month" or "day".
 
         Lengths count from the start of the selection. A `TimeResampler` works as a period. None
-        and "auto" leave a dimension as it is. One length alone stands for every dimension.
+        leaves a dimension as it is. "auto" gives it what the other lengths of this call leave of
+        about 4 MiB, unless it has a length already. One length alone stands for every dimension.
         """
         named = chunks if isinstance(chunks, Mapping) else dict.fromkeys(self.dims, chunks)
         given = {**named, **by_name}
         unknown = given.keys() - self.dims  # The engine names the dimension that may be meant.
         rules = {dim: chunk_rule(own) for dim, own in given.items() if own not in (None, "auto")}
+        if rules:
+            rules |= {
+                dim: "auto" for dim, own in given.items() if own == "auto" and dim in self.dims
+            }
         if unused := unknown - rules.keys():
             raise RequestRefused(f"there is no dimension {min(unused)!r}; choose from {self.dims}")
 

@@ -158,6 +158,13 @@ fn costs(plan: &Estimate, on_cluster: Option<ClusterEstimate>) -> String {
         rows.push(("statistics", format!("{served}; {made} will precompute them")));
         rows.push(("wait", describe_wait(wait)));
     }
+    if let Some(copy) = &plan.series_copy {
+        let (bytes, chunks) = (size(copy.bytes_read), &copy.chunks);
+        let advice = format!(
+            "about {bytes} from a copy in series: gridshift run SOURCE COPY --chunks {chunks}"
+        );
+        rows.push(("or read", advice));
+    }
     if plan.passes > 1 {
         rows.push(("passes", format!("{}; larger budgets would read less", plan.passes)));
     }

@@ -42,7 +42,7 @@ impl SynthOptions {
             chunk[axis] = match rule.size {
                 ChunkSize::Length(len) => len.clamp(1, shape[axis]),
                 ChunkSize::All => shape[axis],
-                ChunkSize::Period(_) => {
+                ChunkSize::Period(_) | ChunkSize::Auto => {
                     let (problem, advice) = ("these chunks are regular", "give a length, or all");
                     return Err(InvalidRequest::option(Flag::Chunks.with(rule), problem, advice));
                 }

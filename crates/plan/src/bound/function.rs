@@ -192,6 +192,7 @@ fn tile_lengths(
             _ if function.whole.contains(dim) => ChunkSize::All,
             _ if !function.needs_exact_blocks => continue,
             ChunkSize::Length(len) if len >= axis.len() => ChunkSize::All,
+            ChunkSize::Auto => ChunkSize::All,
             size => size,
         };
         if size != ChunkSize::All && function.over.contains(dim) {

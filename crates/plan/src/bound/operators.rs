@@ -125,6 +125,8 @@ fn bind_rechunk(
                 links::apply_labels(graph, array, dim)?;
             }
             let axis = array.node_dim(dim).and_then(|name| graph.nodes[array.node].axis(name));
+            let axis = axis
+                .filter(|axis| size != ChunkSize::Auto || !array.chunks.contains_key(&axis.dim));
             let length = axis.map(|axis| (axis.dim.clone(), (size, axis.labels.clone())));
             Rc::make_mut(&mut array.chunks).extend(length);
         }

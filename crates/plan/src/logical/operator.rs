@@ -313,7 +313,7 @@ pub enum Selector {
 pub struct Rechunk {
     /// What to rechunk.
     pub input: OperatorId,
-    /// The tile length along some dimensions. Each overrides that of an earlier `Rechunk`.
+    /// The tile length along some dimensions. Each but `auto` overrides that of an earlier `Rechunk`.
     #[serde(with = "scalar_map")]
     pub chunks: BTreeMap<String, ChunkSize>,
 }

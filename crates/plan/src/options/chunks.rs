@@ -6,9 +6,9 @@ use gridshift_failure::{Flag, message};
 use gridshift_grid::{InvalidRequest, Period};
 use serde::{Deserialize, Serialize};
 
-const SIZE_SYNTAX: &str = "a length of at least 1, all, year, month or day";
+const SIZE_SYNTAX: &str = "a length of at least 1, all, auto, year, month or day";
 
-/// The length of a tile along one dimension: `DIM=N`, `DIM=all` or `DIM=PERIOD`.
+/// The length of a tile along one dimension: `DIM=N`, `DIM=all`, `DIM=auto` or `DIM=PERIOD`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ChunkRule {
     /// The dimension.
@@ -26,6 +26,8 @@ pub enum ChunkSize {
     All,
     /// A period of the calendar.
     Period(Period),
+    /// Whatever gives chunks of a few megabytes, beside the lengths along the other dimensions.
+    Auto,
 }
 
 impl ChunkSize {
@@ -50,6 +52,7 @@ impl fmt::Display for ChunkSize {
         match self {
             Self::Length(length) => write!(f, "{length}"),
             Self::All => f.write_str("all"),
+            Self::Auto => f.write_str("auto"),
             Self::Period(period) => write!(f, "{period}"),
         }
     }
@@ -76,6 +79,7 @@ impl FromStr for ChunkSize {
     fn from_str(text: &str) -> Result<Self, String> {
         match (text, text.parse(), text.parse()) {
             ("all" | "-1", ..) => Ok(Self::All),
+            ("auto", ..) => Ok(Self::Auto),
             (_, Ok(length @ 1..), _) => Ok(Self::Length(length)),
             (.., Ok(period)) => Ok(Self::Period(period)),
             _ => Err(format!("a chunk size is {SIZE_SYNTAX}, and not `{text}`")),

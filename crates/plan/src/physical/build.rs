@@ -120,7 +120,7 @@ impl<'a> StageBuilder<'a> {
             dims: lowered.axes.iter().map(|axis| axis.dim.clone()).collect(),
             output_dims: groupings.output_dims(),
             selection,
-            clipped: Stripes::new(self.graph.dataset, &pipeline).clipped_variables(),
+            parts: Stripes::new(self.graph.dataset, &pipeline).variables(),
             pipeline,
             roles: requests
                 .iter()

@@ -78,7 +78,9 @@ impl StageBuilder<'_> {
             let has_periods = matches!(groups, Some(Groups::Periods(..)));
             let (mut size, mut groups_per_tile) = (None, None);
             let read = grid[at].window(&grid[at].chunks_in(axis.range.clone()));
-            match lowered.chunks.get(&axis.dim) {
+            let asked = lowered.chunks.get(&axis.dim);
+            let is_auto = matches!(asked, Some((ChunkSize::Auto, _)));
+            match asked.filter(|_| !is_auto) {
                 // The length counts the groups of a result, and not the elements that are read.
                 Some((ChunkSize::Length(len), counted)) if *counted != axis.labels => {
                     let resampling = |labels: &AxisLabels| {
@@ -120,7 +122,8 @@ impl StageBuilder<'_> {
                 role,
                 groups,
                 size,
-                is_asked: lowered.chunks.contains_key(&axis.dim),
+                is_asked: asked.is_some() && !is_auto,
+                is_auto,
                 groups_per_tile,
                 is_for_updates: self.graph.is_for_updates,
                 halo,

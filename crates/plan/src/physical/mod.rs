@@ -23,6 +23,7 @@ mod output;
 mod push_down;
 mod regroup;
 mod result_period;
+mod series_copy;
 mod sharding;
 mod stage;
 mod stripes;
@@ -48,6 +49,7 @@ pub use self::{
     explain::Explain,
     output::{Output, OutputPart},
     result_period::ResultPeriod,
+    series_copy::SeriesCopy,
     sharding::LARGE_CHUNK_BYTES,
     stage::Stage,
 };

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     axis::AxisPlan,
     output::{Output, OutputPart},
+    stripes::VariableParts,
 };
 use crate::{
     bound::graph::{AxisRole, MAX_TOTAL_BYTES},
@@ -43,9 +44,8 @@ pub struct Stage {
     /// The period or the keys of each of the stage's groupings that has any.
     pub(super) by: Vec<Option<String>>,
     pub(super) axes: Vec<AxisPlan>,
-    /// The variables whose chunks are [clipped](super::stripes), each with the length of a part along
-    /// its stored axes.
-    pub(super) clipped: BTreeMap<String, Vec<Option<u64>>>,
+    /// The variables whose chunks are read in parts.
+    pub(super) parts: BTreeMap<String, VariableParts>,
     /// The axes from slowest to fastest in the numbering of sub-shuffles: time first, and then
     /// the others in their own order.
     pub(super) order: Vec<usize>,
@@ -84,7 +84,7 @@ impl Stage {
     /// The length of a part along each stored axis of `input`, if its chunks are clipped.
     pub(super) fn part_lengths_of(&self, input: &PipelineInput) -> Option<&[Option<u64>]> {
         let Origin::Source { variable } = &input.origin else { return None };
-        self.clipped.get(variable).filter(|_| !input.is_held).map(Vec::as_slice)
+        Some(&self.parts.get(variable).filter(|parts| parts.is_clipped && !input.is_held)?.lengths)
     }
 
     /// The length of a part along the own axis `number` of `input`, if that is clipped and has no gaps.

@@ -17,6 +17,7 @@ use gridshift_grid::{
     ChunkParts, Dataset,
     index::{length, product},
 };
+use serde::{Deserialize, Serialize};
 
 use super::{
     axis::AxisPlan,
@@ -35,6 +36,15 @@ const MAX_STRIPES: u64 = 32;
 const MIN_PARTS_PER_STRIPE: u64 = 16;
 /// A stripe reads at least this many times the least that it may have of one chunk, to be worth a commit.
 const MIN_INPUTS_PER_STRIPE: u64 = 8;
+
+/// How a stage reads the chunks of one variable in parts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct VariableParts {
+    /// The indices in the smallest part along each stored axis. `None` if a chunk has no more than that.
+    pub lengths: Vec<Option<u64>>,
+    /// Whether an input has room only for the parts that its sub-shuffle needs.
+    pub is_clipped: bool,
+}
 
 /// How an input's stored chunks can be read in parts. Each list has an entry for each stored axis.
 struct InputParts {
@@ -101,13 +111,16 @@ impl<'a> Stripes<'a> {
         all.filter_map(|(input, parts)| Some((input, parts.as_ref().filter(|own| own.is_large)?)))
     }
 
-    /// The variables whose chunks are clipped, each with the length of a part along its stored axes.
-    pub fn clipped_variables(&self) -> BTreeMap<String, Vec<Option<u64>>> {
-        let named = self.clipped().filter_map(|(input, parts)| match &input.origin {
-            Origin::Source { variable } => Some((variable.clone(), parts.part_lengths.clone())),
-            Origin::Stage { .. } | Origin::Concat(_) => None,
-        });
-        named.collect()
+    /// The variables whose chunks are read in parts.
+    pub fn variables(&self) -> BTreeMap<String, VariableParts> {
+        let named = |(input, parts): (&PipelineInput, &Option<InputParts>)| {
+            let (Origin::Source { variable }, Some(parts)) = (&input.origin, parts) else {
+                return None;
+            };
+            let (lengths, is_clipped) = (parts.part_lengths.clone(), parts.is_large);
+            Some((variable.clone(), VariableParts { lengths, is_clipped }))
+        };
+        self.pipeline.inputs().iter().zip(&self.inputs).filter_map(named).collect()
     }
 
     /// The parts of the stage's input chunks along its axis `at`.

@@ -11,6 +11,9 @@ use crate::{bound::graph::check_count, sub_shuffle::AxisGroups};
 /// The most input in a tile whose size the planner chooses. A year of 75 x 75 hourly float32
 /// values, 197 MB, fits.
 pub(super) const MAX_AUTO_TILE_BYTES: u64 = 256_000_000;
+/// The size of a chunk along whose axes a rechunk asks for `auto`. A place reads one whole chunk for
+/// each year, and smaller chunks would only cost more requests and index entries (journal 4134).
+pub(super) const AUTO_CHUNK_BYTES: u64 = 4 << 20;
 /// The number of cells in a tile whose size the planner chooses: that of the main job.
 const DEFAULT_TILE_CELLS: u64 = 75 * 75;
 /// Tiles that may lie in scratch grow past [`MAX_AUTO_TILE_BYTES`] if there would be more of them than
@@ -89,6 +92,8 @@ pub(super) fn tile(
         let inner_cells = inner_groups.map_or(u64::MAX, |groups| MAX_INNER_CELLS / groups);
         let cell_limit = inner_cells.min(function_cells(requests, rules));
         shrink_for_reduction(requests, &mut tilings, rules, cell_limit.max(1));
+    } else {
+        fit_auto_axes(requests, &mut tilings, rules);
     }
     if !rules.copies_chunks || requests.iter().any(AxisRequest::is_cropped) {
         lengthen_series(requests, &mut tilings, rules, inner_groups);
@@ -151,14 +156,35 @@ fn shrink_for_reduction(
     let wide_cells = max_cells.min(all_cells / MIN_PERIOD_TILES).min(TILE_CELLS);
     let scale = if rules.loads_tiles { 1 } else { (wide_cells / DEFAULT_TILE_CELLS).isqrt() };
     cells = cells.min(DEFAULT_TILE_CELLS * scale.max(1).pow(2)).min(cell_limit);
-    // The last two axes come first, so that a piece is made of long rows.
+    share_cells(&free, tilings, cells, AxisChunks::longest);
+}
+
+/// Gives the axes for which a rechunk asks for `auto` what the others leave of [`AUTO_CHUNK_BYTES`].
+fn fit_auto_axes(requests: &[AxisRequest], tilings: &mut [Tiling], rules: &TileRules) {
+    let (auto, fixed): (Vec<_>, Vec<_>) =
+        (0..requests.len()).partition(|&axis| requests[axis].is_auto && requests[axis].is_free());
+    if requests.iter().any(|request| request.is_asked) {
+        let lengths = fixed.iter().map(|&axis| tilings[axis].tiles.longest());
+        let cells = AUTO_CHUNK_BYTES / product(lengths.chain([rules.element_bytes]));
+        share_cells(&auto, tilings, cells.max(1), AxisChunks::extent);
+    }
+}
+
+/// Gives tiles at most so many `cells` along the `free` axes together, and along each at most the
+/// `max_length` of its present tiles. The last two axes come first, so that a piece is made of long rows.
+fn share_cells(
+    free: &[usize],
+    tilings: &mut [Tiling],
+    mut cells: u64,
+    max_length: fn(&AxisChunks) -> u64,
+) {
     for pair in free.rchunks(2) {
         let mut pair = pair.to_vec();
-        pair.sort_by_key(|axis| tilings[*axis].tiles.longest());
+        pair.sort_by_key(|axis| max_length(&tilings[*axis].tiles));
         for (place, axis) in pair.iter().enumerate() {
             let share = if place + 1 < pair.len() { cells.isqrt() } else { cells };
             let tiles = &mut tilings[*axis].tiles;
-            *tiles = AxisChunks::regular(tiles.extent(), share.min(tiles.longest()));
+            *tiles = AxisChunks::regular(tiles.extent(), share.min(max_length(tiles)));
             cells /= tiles.longest();
         }
     }

@@ -52,6 +52,7 @@ pub(super) enum Groups<'a> {
 }
 
 /// What a stage asks of one axis.
+#[allow(clippy::struct_excessive_bools, reason = "they are independent")]
 pub(super) struct AxisRequest<'a> {
     pub dim: &'a str,
     pub selection: Range<u64>,
@@ -61,6 +62,8 @@ pub(super) struct AxisRequest<'a> {
     pub size: Option<ChunkSize>,
     /// Whether a rechunk in the plan names the axis. Otherwise `size` is the planner's choice.
     pub is_asked: bool,
+    /// Whether a rechunk asks for a length that suits those along the other axes.
+    pub is_auto: bool,
     /// The length of a tile in those periods or blocks, if it is asked for in place of `size`.
     pub groups_per_tile: Option<u64>,
     /// Whether the plan is [for updates](crate::PhysicalPlan::for_updates).
@@ -187,7 +190,9 @@ impl AxisRequest<'_> {
         let size = match self.size {
             Some(ChunkSize::Length(len)) => Some(ChunkSize::Length((len / length).max(1))),
             Some(ChunkSize::All) => Some(ChunkSize::All),
-            Some(ChunkSize::Period(_)) | None => self.groups_per_tile.map(ChunkSize::Length),
+            Some(ChunkSize::Period(_) | ChunkSize::Auto) | None => {
+                self.groups_per_tile.map(ChunkSize::Length)
+            }
         };
         let (selection, stored_length) = (0..extents.count(), self.stored_length.div_ceil(*length));
         Self { selection, role: AxisRole::Kept, size, stored_length, ..self }
@@ -205,7 +210,7 @@ impl AxisRequest<'_> {
         let step = match self.size {
             Some(ChunkSize::All) => len,
             Some(ChunkSize::Length(asked)) => asked.max(halo),
-            Some(ChunkSize::Period(_)) | None => (halo * HALOS_PER_TILE)
+            Some(ChunkSize::Period(_) | ChunkSize::Auto) | None => (halo * HALOS_PER_TILE)
                 .max(MIN_SERIES_TILE_LENGTH)
                 .next_multiple_of(self.stored_length),
         };
@@ -274,7 +279,7 @@ impl AxisRequest<'_> {
     /// A group for each period. Every tile holds as many groups, so that the result is regular.
     fn grouped(&self, by: &Resampling, extents: AxisChunks) -> Result<Tiling, InvalidRequest> {
         let per_tile = match (self.size, by.period()) {
-            (None, _) => self.groups_per_tile.unwrap_or(1),
+            (None | Some(ChunkSize::Auto), _) => self.groups_per_tile.unwrap_or(1),
             (Some(ChunkSize::All), _) => extents.count(),
             (Some(ChunkSize::Length(step)), _) => max_whole_groups(&extents, step),
             (Some(ChunkSize::Period(outer)), Some(by)) => {

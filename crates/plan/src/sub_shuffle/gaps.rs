@@ -62,10 +62,11 @@ impl SubShuffle {
     /// along kept axes.
     pub fn stored_pieces(&self, view: &View) -> Option<Vec<StoredPiece>> {
         let gapped = self.gapped_axes(view)?;
-        let runs = |(slice, axis): (&AxisSlice, &Option<&ViewedAxis>)| {
+        let runs = |(slice, axis): (&AxisSlice, Option<&ViewedAxis>)| {
             axis.map_or(Some(vec![(0, slice.indices.clone())]), |axis| slice.stored_runs(axis))
         };
-        let runs: Vec<_> = self.slices.iter().zip(&gapped).map(runs).collect::<Option<_>>()?;
+        let runs: Vec<_> =
+            self.slices.iter().zip(gapped.iter().copied()).map(runs).collect::<Option<_>>()?;
         let counts = || runs.iter().map(|own| own.len() as u64);
         let piece = |number: u32| {
             let (mut stored, mut first_cell, mut inputs) = (self.clone(), Vec::new(), Vec::new());

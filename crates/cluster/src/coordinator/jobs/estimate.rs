@@ -2,7 +2,7 @@
 
 use gridshift_formats::open_catalog;
 use gridshift_local_cache::LocalCacheGrant;
-use gridshift_plan::{Explain, LogicalPlan};
+use gridshift_plan::{Explain, LogicalPlan, SeriesCopy};
 use gridshift_runtime::Capacity;
 use gridshift_scheduler::{GangDemand, JobPlan};
 use gridshift_shuffle::{Gang, Sizing};
@@ -24,8 +24,11 @@ pub struct Estimate {
     pub sub_shuffles: u64,
     /// How many input chunks one pass reads. A chunk that two sub-shuffles share counts twice.
     pub input_chunks: u64,
-    /// The decoded size of the input that is read, over all passes.
+    /// The decoded size of the input that is read, over all passes. Of a chunk that can be read in parts,
+    /// only the needed ones count.
     pub bytes_read: u64,
+    /// If the request would read far less from a copy of its source in series: which copy, and how much.
+    pub series_copy: Option<CopyAdvice>,
     /// About how much is sent from readers to owners. It depends on the data.
     pub bytes_sent: u64,
     /// About how much is written to scratch disks.
@@ -45,6 +48,15 @@ pub struct Estimate {
     pub nodes: usize,
     /// The smallest `--memory` with which the job fits these nodes and this scratch budget.
     pub least_memory_bytes: u64,
+}
+
+/// A copy of the source from which a request would be far cheaper.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct CopyAdvice {
+    /// The copy's chunks, as `--chunks` takes them.
+    pub chunks: String,
+    /// About how much the request would read from the copy.
+    pub bytes_read: u64,
 }
 
 /// Plans `request` without reading a data chunk, for so many nodes with these `budgets`. Without
@@ -147,7 +159,11 @@ pub(crate) fn estimate_on(
         stages: plan.explain(),
         sub_shuffles: plan.sub_shuffles(),
         input_chunks: plan.input_chunks(),
-        bytes_read: plan.bytes_read() * passes,
+        bytes_read: plan.bytes_decoded() * passes,
+        series_copy: plan.series_copy().map(|SeriesCopy { chunks, bytes_decoded }| CopyAdvice {
+            chunks: chunks.iter().map(ToString::to_string).collect::<Vec<_>>().join(","),
+            bytes_read: bytes_decoded,
+        }),
         bytes_sent: in_all(sent),
         bytes_spilled: if node.scratch_bytes < shard_bytes { 0 } else { in_all(spilled) },
         bytes_written: plan.result_bytes(),
