@@ -10,10 +10,11 @@ import numcodecs
 import numpy as np
 import pytest
 import xarray as xr
+import zarr
 
 import gridshift
 import support
-from support import chunk_hashes
+from support import Cluster, chunk_hashes
 
 ROWS, COLUMNS, STORED_COLUMNS = 70, 40, 1 << 17
 # Each has two stripes or more, and inputs of one or several runs of stored elements.
@@ -38,8 +39,17 @@ def weather(steps: int) -> xr.Dataset:
 def write(data: xr.Dataset, path, layout="maps", compressor=None):
     compressors = [compressor or numcodecs.Blosc("lz4", 5, numcodecs.Blosc.SHUFFLE)]
     encoding = LAYOUTS[layout] | {"compressors": compressors}
-    data.to_zarr(path, zarr_format=2, encoding=dict.fromkeys(data, encoding))
+    with zarr.config.set({"array.order": encoding.pop("order", "C")}):
+        data.to_zarr(path, zarr_format=2, encoding=dict.fromkeys(data, encoding))
     return path
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    """Has room for the whole rows that a formula reads."""
+    with Cluster(tmp_path_factory.mktemp("nodes")) as cluster:
+        cluster.add(2, "--memory=2GiB")
+        yield cluster
 
 
 @pytest.fixture(scope="module", params=LAYOUTS)

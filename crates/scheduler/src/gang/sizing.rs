@@ -161,7 +161,8 @@ impl SizingRequest {
         }
         let fits = |sizing: &Sizing| nodes.iter().any(|&node| sizing.space_on(node).is_some());
         let models = || [smallest, median].into_iter().chain(largest_nodes(&nodes));
-        let widths = [desired_width].into_iter().chain((desired_width > 1).then_some(1));
+        let widths = GangDemand::widths_from(desired_width, task, nodes.len(), &self.tuning);
+        let widths = widths.into_iter().chain((desired_width > 1).then_some(1));
         let mut gangs = widths.flat_map(|width| models().map(move |node| (width, node)));
         let sizing = gangs.find_map(|(width, node)| {
             // Sizes for a gang of `width`, and also returns how many owners it takes to hold all
@@ -182,6 +183,7 @@ impl SizingRequest {
             };
             let (owners, sizing) = size(width)?;
             let owners = width_for_owners(owners, nodes.len());
+            desired_width = desired_width.max(width);
             if owners <= desired_width {
                 return Some(sizing);
             }

@@ -13,6 +13,8 @@
 //! Where a slice of time has many sub-shuffles, such as stripes, they divide one narrow gang's nodes.
 //! Each then has one to four, or more if nodes would be idle (journal 4131).
 
+use std::iter::successors;
+
 use gridshift_formats::Source;
 use gridshift_runtime::Capacity;
 use gridshift_shuffle::{Attempt, Gang, Sizing, Task};
@@ -75,6 +77,14 @@ impl GangDemand {
         let share = self.nodes / gangs.min(from_this_wave).min(self.uncommitted).max(1);
         let width = if self.nodes <= usual.max(narrow) { share.max(usual) } else { share };
         (width as u32).clamp(1, max_useful_width(task, tuning))
+    }
+
+    /// `width`, and for a small gang the greater widths to try if that does not fit so many `nodes`. Each
+    /// owner needs memory for every tile that it may get.
+    pub fn widths_from(width: u32, task: &Task, nodes: usize, tuning: &Tuning) -> Vec<u32> {
+        let is_small = task.sub_shuffle.siblings >= MIN_SIBLINGS;
+        let max = if is_small { tuning.narrow_gang_width.min(nodes as u64) as u32 } else { 0 };
+        successors(Some(width), |&width| (width < max).then(|| max.min(2 * width))).collect()
     }
 
     /// Sizes `task` for `gang`, or for a wider one of at most so many `nodes` if that would need several

@@ -74,3 +74,12 @@ async fn two_years_of_stripes_share_all_of_a_large_cluster() {
     assert_eq!(cluster.scheduler.state.attempts.iter().count(), 60);
     assert_eq!((cluster.widest_gang(), cluster.busy_nodes()), (5, 255));
 }
+
+#[tokio::test]
+async fn a_gang_is_widened_until_its_owners_have_the_memory_for_their_tiles() {
+    let node = Capacity { memory_bytes: 400 << 20, ..LARGE_NODE };
+    let (folder, mut cluster) =
+        (tempfile::tempdir().unwrap(), TestCluster::of(Queueing::Fair, 32, 1, node));
+    cluster.add([striped_job(&folder, 2).await]);
+    assert_eq!(cluster.first().unwrap().gang.len(), 8);
+}

@@ -138,12 +138,19 @@ pub(crate) fn estimate_on(
         let demand =
             GangDemand { nodes: nodes as u64, node, sub_shuffles, uncommitted: sub_shuffles };
         let width = demand.desired_width(&task, &tuning).min(nodes as u32);
-        let (source, gang) = (
-            &*task.open(|array, absent| array.open(stores, absent))?,
-            Gang { width, node, allows_feedback: true, allows_long_batches: true, tuning },
-        );
-        let (gang, sizing) = GangDemand::size_for_one_pass(&task, source, gang, nodes);
-        min_memory_bytes = min_memory_bytes.max(Sizing::min_memory_bytes(&task, source, gang));
+        let source = &*task.open(|array, absent| array.open(stores, absent))?;
+        let size = |width| {
+            let gang =
+                Gang { width, node, allows_feedback: true, allows_long_batches: true, tuning };
+            GangDemand::size_for_one_pass(&task, source, gang, nodes)
+        };
+        let widths = GangDemand::widths_from(width, &task, nodes, &tuning);
+        let mut sized: Vec<_> = widths.into_iter().map(size).collect();
+        let widest = sized.len() - 1;
+        let least_bytes = Sizing::min_memory_bytes(&task, source, sized[widest].0);
+        min_memory_bytes = min_memory_bytes.max(least_bytes);
+        let fitting = sized.iter().position(|(gang, sizing)| sizing.passes(*gang).is_some());
+        let (gang, sizing) = sized.swap_remove(fitting.unwrap_or(widest));
         shard_bytes = shard_bytes.max(sizing.shard_bytes);
         passes = passes.zip(sizing.passes(gang)).map(|(a, b): (u64, u64)| a.max(b));
 
