@@ -8,11 +8,37 @@ use std::{
 
 use gridshift_local_cache::ChunkKey;
 use gridshift_runtime::{AttemptId, NodeId, Peer, Priority};
-use gridshift_shuffle::{Attempt, Progress, Reuse};
+use gridshift_shuffle::{Attempt, Progress, Reuse, Task};
 use gridshift_storage::{CacheKey, Location, Silence};
 use tokio::time::Instant;
 
-use crate::{JobId, Membership};
+use crate::{Job, JobId, Membership};
+
+/// One page of a listing has this many objects. Fewer inputs cost less to list than their metadata to check.
+const PAGE_INPUTS: u32 = 1000;
+
+/// Equal for attempts whose leaders are likely to ask a store the same questions (journal 4221).
+#[derive(PartialEq)]
+pub(crate) struct SharedLookups {
+    source: Location,
+    /// The [span](crate::JobPlan::input_span) of the inputs. `None` if they are few, and mainly the
+    /// source's metadata is worth sharing.
+    inputs: Option<[ChunkKey; 2]>,
+}
+
+impl SharedLookups {
+    /// Those of an attempt of `job` at `task`. `None` if it reads any file, or an earlier stage's output.
+    pub fn of(job: &Job, task: &Task) -> Option<Self> {
+        let reads_files = task.arrays.iter().any(|array| array.location().as_path().is_some());
+        if job.estimate().store.is_none() || reads_files || task.pipeline.is_dependent() {
+            return None;
+        }
+        let (sub_shuffle, source) = (&task.sub_shuffle, task.arrays.first()?.location().clone());
+        let has_pages = sub_shuffle.inputs() > PAGE_INPUTS;
+        let inputs = if has_pages { Some(job.plan().input_span(sub_shuffle.index)?) } else { None };
+        Some(Self { source, inputs })
+    }
+}
 
 /// An attempt that has been given to nodes. Only [`AttemptTable`] changes it.
 pub(crate) struct RunningAttempt {
@@ -35,8 +61,8 @@ pub(crate) struct RunningAttempt {
     pub yields_store: bool,
     /// The inputs that it reads or checks, and when it began.
     pub confirms_access: Option<([ChunkKey; 2], Instant)>,
-    /// The [span](crate::JobPlan::input_span) of its inputs, if they lie in a bucket.
-    pub listed_span: Option<[ChunkKey; 2]>,
+    /// What its leader looks up, if other leaders can share that.
+    pub lookups: Option<SharedLookups>,
     pub progress: Progress,
     /// For how long members have had no answer from a store, for those that report a silence.
     pub silences: BTreeMap<NodeId, Duration>,
@@ -59,7 +85,7 @@ impl RunningAttempt {
             position,
             priority: 0,
             confirms_access: None,
-            listed_span: None,
+            lookups: None,
             yields_store: false,
             progress,
             silences,
@@ -161,9 +187,9 @@ impl AttemptTable {
         self.producers.get(&key).copied()
     }
 
-    /// The live node that looks at the source for the attempts whose inputs have this `span`.
-    pub fn lister_of(&self, span: [ChunkKey; 2], members: &Membership) -> Option<Peer> {
-        let alike = self.iter().filter(|running| running.listed_span == Some(span));
+    /// The live node that looks at the source for the attempts with these `lookups`.
+    pub fn lister_of(&self, lookups: &SharedLookups, members: &Membership) -> Option<Peer> {
+        let alike = self.iter().filter(|running| running.lookups.as_ref() == Some(lookups));
         let listers =
             alike.map(|running| running.attempt.lister.as_ref().unwrap_or(&running.leader));
         listers.map(|lister| lister.id).find_map(|node| members.peer(node)).cloned()

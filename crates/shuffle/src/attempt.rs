@@ -273,6 +273,12 @@ impl Attempt {
         self.resumed_order.clone().unwrap_or_else(fresh)
     }
 
+    /// Whether the leader alone checks that the inputs may be read, since one object answers for all.
+    pub fn leader_checks_access(&self) -> bool {
+        self.task.needs_check_of_each_object(&[])
+            && !self.task.needs_check_of_each_object(&self.uniform_archives)
+    }
+
     /// The size of the attempt in a message.
     pub fn encoded_bytes(&self) -> usize {
         postcard::experimental::serialized_size(self).expect("an attempt is plain data")

@@ -29,7 +29,7 @@ use tokio::time::Instant;
 use self::{confirmed_access::ConfirmedAccess, preemption::Preemption};
 use crate::{
     CacheKeyRequest, EndReason, Job, JobId, SchedulerAction, SizedSubShuffle, SizingRequest,
-    attempts::RunningAttempt,
+    attempts::{RunningAttempt, SharedLookups},
     combine,
     gang::{self, Offer, SizingState, SizingTable},
     job::{CacheCandidate, PendingReason},
@@ -448,16 +448,14 @@ impl DispatchRound<'_> {
         let (id, unconfirmed) = (attempt.id, self.unconfirmed_inputs(next, &attempt.task));
         attempt.is_access_confirmed = self.is_access_confirmed(next);
         let asks_for_all_inputs = attempt.reuse != Reuse::Found && attempt.resumed_order.is_none();
-        let is_in_bucket = self.job(next).estimate().store.is_some()
-            && attempt.task.needs_check_of_each_object(&[]);
-        let listed_span = self.job(next).plan().input_span(next.index).filter(|_| is_in_bucket);
+        let lookups = SharedLookups::of(self.job(next), &attempt.task);
         let ClusterState { coordinator, members, attempts, .. } = self.state;
         let leader = attempts.best_leader(gang, *coordinator).and_then(|node| members.peer(node));
         let leader = leader.expect("a gang has live nodes").clone();
-        attempt.lister = listed_span.and_then(|span| attempts.lister_of(span, members));
+        attempt.lister = lookups.as_ref().and_then(|lookups| attempts.lister_of(lookups, members));
         attempts.insert(RunningAttempt {
             confirms_access: unconfirmed.zip(asks_for_all_inputs.then_some(self.now)),
-            listed_span,
+            lookups,
             ..RunningAttempt::new(attempt.into(), leader, desired_width, next.position)
         });
         for &node in gang {

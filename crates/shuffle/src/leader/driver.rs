@@ -405,6 +405,14 @@ impl LeaderDriver {
                 None => inputs.listed().await,
             }
         };
+        // Members use no hit before they have its version, so the leader can check one object for them all.
+        let access = async {
+            if self.attempt.local_cache.is_none() || !self.attempt.leader_checks_access() {
+                return Ok(());
+            }
+            Box::pin(inputs.check_readable(0..self.attempt.task.sub_shuffle.inputs())).await
+        };
+        let listing = try_join(listing, access).map_ok(|(versions, ())| versions);
         let looking_up = listing.err_into().inspect_ok(|versions| {
             first_look.get_or_init(|| versions.clone());
             self.checkpoints.set_versions(versions);

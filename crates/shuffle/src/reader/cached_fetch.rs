@@ -218,6 +218,7 @@ impl CachedFetch {
             || AccessCheck::new(context.fetch_limits(), &context.attempt.uniform_archives);
         cached.is_empty()
             || context.attempt.is_access_confirmed
+            || context.attempt.leader_checks_access()
             || self.source.check_readable(&cached, self.access.get_or_init(new_check)).await.is_ok()
     }
 
