@@ -50,6 +50,11 @@ class Unread:
         sizes, parts = self._select(request)
         return sizes[:, parts].sum(axis=1)
 
+    def lacks_table(self, request: Request) -> np.ndarray:
+        """For each step, whether `request` needs a part of it, and nobody knows where that lies."""
+        sizes, parts = self._select(request)
+        return (sizes[:, 0] > 0) & (len(parts) < sizes.shape[1])
+
     def read(self, request: Request, steps: int | None = None):
         """Marks what `request` needs as read: of its first `steps`, or of all."""
         sizes, parts = self._select(request)

@@ -3,6 +3,9 @@
 The store serves one request at a time, and can switch at any moment. It serves no part twice,
 as if caches were free and had no limit. A request ends FIXED_S after its last part. There are no
 faults. The best of several orders is an estimate of the least possible wait, and not a proof.
+
+A *strict* model also pays for the requests that fetch no values: one for the table of a chunk that
+is read in parts, and those that plan a job and show that its source has not changed.
 """
 
 import functools
@@ -15,6 +18,10 @@ from bench.sharing.archive import Archive
 from bench.sharing.ideal import FIXED_S, Rates, Unread, ideal_s
 from bench.sharing.traffic import Request, Series
 
+# For this archive in Zarr 2: planning and the final check; and one look at the metadata and two
+# listings for each year (journal 4222).
+JOB_REQUESTS, YEAR_REQUESTS = 36, 13
+
 
 @dataclass(eq=False)
 class Job:
@@ -25,6 +32,8 @@ class Job:
     ideal_s: float
     # The store's time until each of its steps is read.
     steps_s: np.ndarray | None = None
+    # How many of its steps have had their turn.
+    served_steps: int = 0
 
     @property
     def left_s(self) -> float:
@@ -45,7 +54,16 @@ ORDERS = (
 )
 
 
-def play(archive: Archive, rates: Rates, day: list[Series], unread: Unread, order) -> list[float]:
+def other_requests(job: Job, unread: Unread) -> np.ndarray:
+    """What the strict model adds to each step of `job`."""
+    tables, request = unread.lacks_table(job.request), job.request
+    checks = JOB_REQUESTS + YEAR_REQUESTS * (len(request.years) if request.by else 1)
+    return tables + (np.arange(len(tables)) >= job.served_steps) * checks / len(tables)
+
+
+def play(
+    archive: Archive, rates: Rates, day: list[Series], unread: Unread, order, is_strict: bool
+) -> list[float]:
     """The wait of each request, series by series."""
     coming = sorted((series[0].at_s, (number, 0)) for number, series in enumerate(day))
     jobs, waits_s, now_s = [], {}, 0.0
@@ -57,7 +75,8 @@ def play(archive: Archive, rates: Rates, day: list[Series], unread: Unread, orde
             jobs.append(Job((number, position), request, at_s, ideal_s(archive, rates, request)))
         for job in list(jobs):
             sizes = unread.bytes_by_step(job.request)
-            job.steps_s = rates.seconds(sizes, sizes > 0).cumsum()
+            requests = (sizes > 0) + (other_requests(job, unread) if is_strict else 0)
+            job.steps_s = rates.seconds(sizes, requests).cumsum()
             if not job.left_s:
                 jobs.remove(job)
                 waits_s[job.place] = now_s + FIXED_S - job.began_s
@@ -71,12 +90,13 @@ def play(archive: Archive, rates: Rates, day: list[Series], unread: Unread, orde
             run_s = min([job.left_s for job in jobs] + [at_s - now_s for at_s, _ in coming[:1]])
             last = np.searchsorted(first.steps_s, run_s)
             unread.read(first.request, last + 1)
+            first.served_steps = max(first.served_steps, last + 1)
             now_s += first.steps_s[last]
     return [waits_s[place] for place in sorted(waits_s)]
 
 
 def waits_in_each_order(
-    archive: Archive, rates: Rates, day: list[Series], earlier: list[Request]
+    archive: Archive, rates: Rates, day: list[Series], earlier: list[Request], is_strict=False
 ) -> np.ndarray:
     """The waits by order and request, after the `earlier` requests have been answered."""
     waits_s = []
@@ -84,5 +104,5 @@ def waits_in_each_order(
         unread = Unread(archive)
         for request in earlier:
             unread.read(request)
-        waits_s.append(play(archive, rates, day, unread, order))
+        waits_s.append(play(archive, rates, day, unread, order, is_strict))
     return np.array(waits_s)

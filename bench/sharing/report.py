@@ -39,6 +39,8 @@ def measure(
     waits_s = np.array([response.wait_s for response in responses])
     ideals_s = np.array([ideal_s(archive, rates, request) for request in requests])
     model_s = queue_model.waits_in_each_order(archive, rates, day, earlier)
+    strict_s = queue_model.waits_in_each_order(archive, rates, day, earlier, is_strict=True)
+    strict_p50, strict_p95 = np.percentile(strict_s / ideals_s, [50, 95], axis=1).min(axis=1)
 
     def compare(belongs, unit_s: np.ndarray, model_unit_s: np.ndarray) -> dict:
         chosen = np.array([belongs(request) for request in requests])
@@ -57,6 +59,8 @@ def measure(
     apart_bytes, apart_steps = np.sum([needs(archive, [one]) for one in requests], axis=0).tolist()
     summary = {
         **{name: waits["all"][name] for name in ("p50", "p95", "model_p50", "model_p95")},
+        "strict_model_p50": strict_p50,
+        "strict_model_p95": strict_p95,
         **{f"{kind}_{name}": waits[kind][name] for kind in KIND_SHARES for name in ("p50", "p95")},
         "two_year_p95": two_years["p95"],
         "model_two_year_p95": two_years["model_p95"],
