@@ -328,6 +328,23 @@ def test_a_long_job_does_not_flush_the_hot_years(new_archive, new_cluster):
     assert len(cache_files(cluster)) == 1000
 
 
+def test_a_long_job_fetches_no_whole_chunks_just_to_cache_them(tmp_path, new_cluster):
+    data = weather(40, grid=(360, 720))[["t2m"]]
+    source = write(data, tmp_path / "in", {"time": 1}, compressors=None)
+    cluster = new_cluster(1, "--local-cache=32MiB", "--memory=1GiB")
+
+    def files_after(days: int) -> int:
+        where = {"time": slice(days), "lat": slice(5), "lon": slice(5)}
+        lazy = python_api.source(source)["t2m"].isel(where).max("time")
+        result = lazy.to_zarr(tmp_path / f"out{days}", cluster=cluster.location)
+        np.testing.assert_array_equal(result.t2m, data.t2m.isel(where).max("time"))
+        settle(cluster)
+        return len(cache_files(cluster))
+
+    assert files_after(40) == 0
+    assert files_after(4) == 4
+
+
 def test_nodes_that_come_and_go_cost_only_their_own_shares(new_archive, new_cluster):
     archive = new_archive()
     cluster = new_cluster(4, CACHE, env=archive.env)

@@ -49,6 +49,11 @@ impl CachePlacement {
         (!nodes.is_empty()).then_some(Self { nodes, job, weight })
     }
 
+    /// Whether the job is larger than all the caches together, so that its copies only fill free space.
+    pub fn is_long_job(&self) -> bool {
+        self.weight == 1
+    }
+
     /// The caches. A home is an index into these.
     pub fn nodes(&self) -> &[CacheNode] {
         &self.nodes

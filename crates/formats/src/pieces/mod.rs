@@ -94,6 +94,11 @@ impl Pieces {
         runs(&self.wanted, &counts).map(|run| run.start as u32..run.end as u32).collect()
     }
 
+    /// Whether every piece is read.
+    pub fn are_all_wanted(&self) -> bool {
+        self.wanted.elements() == u64::from(self.count())
+    }
+
     /// Each piece at the start of `encoded`. `None` unless they are all there.
     pub fn split<'a>(&self, mut encoded: &'a [u8]) -> Option<Vec<&'a [u8]>> {
         if self.is_plain {

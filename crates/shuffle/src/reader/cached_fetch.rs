@@ -154,9 +154,16 @@ impl CachedFetch {
                 hit.form = ChunkForm::Pieces { first: query.first_piece() };
             }
         }
-        // The cache keeps whole chunks.
-        for (wanted, lookup) in wanted.iter_mut().zip(&lookups) {
-            if matches!(lookup, CacheLookup::Wanted | CacheLookup::Damaged) {
+        // The cache keeps whole chunks. A long job's copies are seldom used, so it fetches no more for
+        // them than it needs itself (journal 4222).
+        let fetches_only_parts = self.placement.is_long_job() && self.source.reads_parts();
+        for ((wanted, lookup), pieces) in wanted.iter_mut().zip(&mut lookups).zip(&pieces) {
+            if *lookup == CacheLookup::Wanted
+                && fetches_only_parts
+                && pieces.as_ref().is_some_and(|pieces| !pieces.are_all_wanted())
+            {
+                *lookup = CacheLookup::Unwanted;
+            } else if matches!(lookup, CacheLookup::Wanted | CacheLookup::Damaged) {
                 *wanted = Wanted::ALL;
             }
         }
