@@ -131,27 +131,31 @@ struct DocumentReader<'a> {
 impl DocumentReader<'_> {
     /// The group or the lone array at the root, if that has metadata of this `format`.
     async fn listing(&self, format: ZarrFormat) -> Result<Option<GroupListing>> {
-        if let Some(array) = self.array(format, "").await? {
-            let arrays = BTreeMap::from([(lone_name(self.location), Ok(array))]);
-            return Ok(Some(GroupListing {
-                attributes: Attributes::new(),
-                arrays,
-                groups: Vec::new(),
-            }));
-        }
-        let Some((attributes, copies)) = self.group(format).await? else { return Ok(None) };
+        let key = array_key(format, "");
+        let (document, version) = self.versioned(&key).await?;
+        let group = match document {
+            Some(array) if array.get("node_type") != Some(&json!("group")) => {
+                let array = self.description(format, "", array, version).await?;
+                let arrays = BTreeMap::from([(lone_name(self.location), Ok(array))]);
+                let (attributes, groups) = Default::default();
+                return Ok(Some(GroupListing { attributes, arrays, groups }));
+            }
+            group => self.group(format, group).await?,
+        };
+        let Some((attributes, copies)) = group else { return Ok(None) };
         Ok(Some(self.members(format, attributes, copies).await?))
     }
 
-    /// The group's attributes, and the consolidated metadata if its document has that too.
-    async fn group(&self, format: ZarrFormat) -> Result<Option<(Attributes, Option<Attributes>)>> {
+    /// The group's attributes, and the consolidated metadata if its document has that too. In version 3 that is
+    /// the `document` which an array would have.
+    async fn group(
+        &self,
+        format: ZarrFormat,
+        document: Option<Attributes>,
+    ) -> Result<Option<(Attributes, Option<Attributes>)>> {
         match format {
             ZarrFormat::V3 => {
-                let Some(mut group) = self.json("zarr.json").await? else { return Ok(None) };
-                if group.get("node_type") != Some(&json!("group")) {
-                    let object = self.location.join("zarr.json");
-                    return Err(SourceError::malformed(&object, "it has no valid node_type"));
-                }
+                let Some(mut group) = document else { return Ok(None) };
                 self.check_fields("zarr.json", &group, &GROUP_FIELDS)?;
                 let attributes = group.remove("attributes").filter(|value| !value.is_null());
                 let attributes = attributes.map(|value| self.typed("zarr.json", value));
@@ -290,12 +294,24 @@ impl DocumentReader<'_> {
 
     /// The array in `folder`, unless that is a group or no Zarr node at all.
     async fn array(&self, format: ZarrFormat, folder: &str) -> Result<Option<ArrayDescription>> {
-        let key = array_key(format, folder);
-        let (Some(mut document), version) = self.versioned(&key).await? else { return Ok(None) };
-        let mut documents = vec![(key.clone(), version)];
-        if document.get("node_type") == Some(&json!("group")) {
-            return Ok(None);
+        match self.versioned(&array_key(format, folder)).await? {
+            (Some(array), version) if array.get("node_type") != Some(&json!("group")) => {
+                self.description(format, folder, array, version).await.map(Some)
+            }
+            _ => Ok(None),
         }
+    }
+
+    /// The array in `folder`, given its `document` and the `version` of that. In version 2 it reads the attributes.
+    async fn description(
+        &self,
+        format: ZarrFormat,
+        folder: &str,
+        mut document: Attributes,
+        version: Version,
+    ) -> Result<ArrayDescription> {
+        let key = array_key(format, folder);
+        let mut documents = vec![(key.clone(), version)];
         if format == ZarrFormat::V3 {
             self.check_fields(&key, &document, &ARRAY_FIELDS)?;
         }
@@ -330,7 +346,7 @@ impl DocumentReader<'_> {
         let name_axis = |(axis, name): (usize, Option<_>)| name.unwrap_or(format!("dim_{axis}"));
         let dims = names.into_iter().enumerate().map(name_axis).collect();
         let folder = folder.to_owned();
-        Ok(Some(ArrayDescription { folder, object, metadata, dims, attributes, documents }))
+        Ok(ArrayDescription { folder, object, metadata, dims, attributes, documents })
     }
 
     /// Refuses a `document` with other fields than the `known` ones, unless they say that they can be
