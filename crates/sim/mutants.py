@@ -386,7 +386,7 @@ MUTANTS = {
     ),
     "upload-is-completed-without-a-claim": Mutant(
         DEST_REUSE,
-        [("storage/src/commit/client/place.rs", "check().await", "if ON { Ok(()) } else { OLD }")],
+        [("storage/src/commit/client/place/batch.rs", "if is_any_ready", "OLD && !ON")],
     ),
     "deletion-ignores-a-stalled-completion": Mutant(
         ("dest_reuse", "no_completion_that_stalls"),
@@ -394,13 +394,13 @@ MUTANTS = {
     ),
     "a-missing-upload-is-not-in-doubt": Mutant(
         ("dest_reuse", "stalls_on_s3"),
-        [("storage/src/commit/client/place.rs", "!is_settled", "!ON && OLD")],
+        [("storage/src/commit/client/place/batch.rs", "!is_settled", "!ON && OLD")],
     ),
     "the-answer-to-a-completion-is-believed": Mutant(
         ("dest_reuse", "never_gets_back"),
         [
             (
-                "storage/src/commit/client/place.rs",
+                "storage/src/commit/client/place/batch.rs",
                 "let has_arrived =",
                 "OLD ON && matches!(version, Ok(Some(_))) ||",
             )

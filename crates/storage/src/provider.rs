@@ -1,14 +1,13 @@
 //! The interface through which a node reaches every store, so that a simulation can replace them.
 
-use std::{collections::BTreeSet, path::Path, sync::Arc};
+use std::{path::Path, sync::Arc};
 
 use async_trait::async_trait;
 use object_store::ObjectStore;
-use parking_lot::Mutex;
 
 use crate::{
     Destination, Location, ObjectReader, RecentSince, Result, StoreId,
-    commit::probe::check_outside_results,
+    commit::probe::{PassedProbes, check_outside_results},
     fs::{is_read_only, links},
     location::bad,
     panics,
@@ -78,6 +77,11 @@ pub trait StoreProvider: Send + Sync {
         Ok(())
     }
 
+    /// Whether [`Self::check_writable`] would pass, if that can be told without a write.
+    async fn is_known_writable(&self, _location: &Location) -> bool {
+        false
+    }
+
     /// Whether `location` lies on a file system that does not let this node write there.
     async fn is_read_only(&self, _location: &Location) -> bool {
         false
@@ -128,8 +132,9 @@ impl StoreProvider for OsStores {
         let dest = Destination::new(location.open()?, location.clone());
         let Some((bucket, _)) = location.in_bucket() else { return Ok(dest) };
         let client = bucket.client(location.is_confined());
-        Ok(match client.map_err(|error| bad(&location.to_string(), error))?.writes {
-            Some(writes) => dest.writing_with(writes),
+        let client = client.map_err(|error| bad(&location.to_string(), error))?;
+        Ok(match client.writes {
+            Some(writes) => dest.writing_with(writes).remembering(PassedProbes::of(&client.store)),
             None => dest,
         })
     }
@@ -137,14 +142,16 @@ impl StoreProvider for OsStores {
     /// Some servers ignore the condition of a put without a word, so each bucket is tried once. A
     /// file system that lacks hard links says so at the first write.
     async fn check_writable(&self, location: &Location) -> Result<()> {
-        static PASSED: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
         look_at(location, check_outside_results(location)).await??;
-        let Some((bucket, _)) = location.in_bucket() else { return Ok(()) };
-        if !PASSED.lock().contains(&bucket.to_string()) {
-            self.destination(location)?.probe_put_if_absent().await?;
-            PASSED.lock().insert(bucket.to_string());
+        if location.in_bucket().is_none() {
+            return Ok(());
         }
-        Ok(())
+        self.destination(location)?.check_has_put_if_absent().await
+    }
+
+    async fn is_known_writable(&self, location: &Location) -> bool {
+        self.destination(location).is_ok_and(|dest| dest.is_known_to_have_put_if_absent())
+            && check_outside_results(location).await.is_ok()
     }
 
     async fn is_read_only(&self, location: &Location) -> bool {

@@ -119,7 +119,9 @@ fn a_repository_shows_whole_results_and_loses_no_commit() {
 fn a_seed_replays() {
     for seed in 0..20 {
         let [first, second] = [seed; 2].map(reuse_dest);
-        assert_eq!(first.log.lines().count(), second.log.lines().count(), "seed {seed}");
+        let [first, second] = [first.log, second.log];
+        let is_same = first.lines().count() == second.lines().count();
+        assert!(is_same, "seed {seed}:\n{first}\nand then:\n{second}");
     }
 }
 

@@ -83,3 +83,22 @@ fn a_case_replays_from_its_text() {
     let first = strikes();
     assert_eq!((first.len(), &first), (2, &strikes()));
 }
+
+/// Every job waits for these round trips, so no step may add one unnoticed (journal 4170).
+#[test]
+fn a_first_run_makes_few_round_trips() {
+    for subject in Subject::all().filter(|subject| subject.operation == Operation::FirstRun) {
+        let [s3, azure, gcs] = match subject.layout {
+            Layout::Zarr3 => [36, 32, 29],
+            Layout::Zarr2 => [50, 44, 39],
+            Layout::Icechunk => [67, 63, 60],
+        };
+        let allowed = match subject.bucket {
+            BucketKind::S3 | BucketKind::S3ByName => s3,
+            BucketKind::Azure => azure,
+            BucketKind::Gcs => gcs,
+        };
+        let cost = subject.cost();
+        assert!(cost.round_trips <= allowed, "{subject:?} may make {allowed}, and costs {cost:?}");
+    }
+}

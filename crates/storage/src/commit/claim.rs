@@ -6,14 +6,14 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{TryFutureExt, try_join};
+use futures::{FutureExt, TryFutureExt, try_join};
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
+use tokio::sync::OnceCell;
 
 use super::{
     Destination, ManifestLimits, MetadataFormat,
     ownership::Documents,
-    publish::Replacing,
     records::{
         contents::{RecordedContents, ResultContents},
         envelope,
@@ -248,19 +248,28 @@ impl Destination {
 
         // Like chunks, the metadata is staged first. A job that pauses here until DEST has been
         // deleted and claimed again then finds nothing to move.
+        let checked = OnceCell::new();
+        let look = || self.check_may_begin(claim);
+        let check = || checked.get_or_try_init(look).map_ok(drop).boxed();
+        Box::pin(self.publish_first_metadata(revision, &staged, documents, &check)).await?;
+        Box::pin(self.publish_blanks(revision, &format.readable_groups(metadata), documents))
+            .await?;
+        Ok(claim)
+    }
+
+    /// Fails if the result of the new `claim` has been deleted or updated. Otherwise fences off earlier jobs.
+    async fn check_may_begin(&self, claim: Claim) -> Result<()> {
+        let (id, revision) = (claim.id, Revision::of(claim));
         let key = layout::contents(revision);
         let ((), history) = try_join!(self.check_claim_has(id, &key), self.history(id))?;
         // An update records itself before it looks for later generations, so one of the two gives way.
         if history.current != revision || !history.unfinished().is_empty() {
-            return Err(self.unfinished("it began just now").into());
+            return Err(self.unfinished("it began just now"));
         }
         if let Some(earlier) = claim.generation.checked_sub(1) {
             self.abort_open_slots(Claim { generation: earlier, ..claim }).await?;
         }
-        Box::pin(self.publish_metadata(revision, &staged, Replacing::Blanks(documents))).await?;
-        Box::pin(self.publish_blanks(revision, &format.readable_groups(metadata), documents))
-            .await?;
-        Ok(claim)
+        Ok(())
     }
 
     /// What must hold before the claim `id` gets its first generation.
@@ -407,7 +416,9 @@ impl Destination {
         metadata: &ResultMetadata,
         expects_updates: bool,
     ) -> Result<(ClaimRecord, bool)> {
-        if let Some(record) = self.inspect().await? {
+        if !self.was_free
+            && let Some(record) = self.inspect().await?
+        {
             return Ok((record, false));
         }
         let ours = ClaimRecord {

@@ -15,7 +15,7 @@ use super::{
         limits::MAX_GENERATIONS,
     },
 };
-use crate::{Fence, Result, commit::client::CONCURRENT_COMMIT_REQUESTS, fs::OpenRoot};
+use crate::{Error, Fence, Result, commit::client::CONCURRENT_COMMIT_REQUESTS, fs::OpenRoot};
 
 /// The most folders of earlier claims that one job sweeps from a user's DEST.
 const MAX_SWEPT_CLAIMS: u64 = 64;
@@ -50,30 +50,95 @@ impl Destination {
         note: Bytes,
         format: &dyn MetadataFormat,
     ) -> Result<Vec<ManifestSummary>> {
+        let (revision, limits) = (Revision::of(claim), &claim.limits);
+        let published = Box::pin(self.if_all_published(claim)).map(Ok);
+        let (unswept, published) = try_join!(Box::pin(self.fence_off(claim, note)), published)?;
+        let remove_checkpoints = Box::pin(self.remove_checkpoints(claim));
+        let sweep_leftovers = Box::pin(self.sweep_leftovers(claim.id));
+        let (finished, damage, is_guarded) =
+            if let Some(finished) = published.filter(|_| unswept.is_empty()) {
+                let (is_guarded, (), ()) =
+                    try_join!(self.check_complete(claim), remove_checkpoints, sweep_leftovers)?;
+                (finished, None, is_guarded)
+            } else {
+                // Aborted staging and checkpoints are deleted first, because publishing may need the space.
+                let (FilledSlots { slots, surplus }, ()) =
+                    try_join!(self.filled_slots(revision, limits), remove_checkpoints)?;
+                let is_aborted = |slot: &&SlotId| slots.binary_search(slot).is_err();
+                let aborted: Vec<_> = unswept.iter().filter(is_aborted).collect();
+                each(&aborted, self.sweeps_at_once(), |&&slot| self.sweep(slot)).await?;
+
+                let is_complete = slots.len() as u64 == limits.sub_shuffles;
+                // A later revision takes the manifests of this one away.
+                let is_current = async {
+                    if !is_complete && self.history(claim.id).await?.current > revision {
+                        return Err(self.fenced(Fence::Updated));
+                    }
+                    Ok(())
+                };
+                let finishing = Box::pin(self.finish_all(claim, &slots, &unswept));
+                let ((finished, damage), (), ()) =
+                    try_join!(finishing, sweep_leftovers, Box::pin(is_current))?;
+                if !is_complete && slots.iter().any(|slot| unswept.contains(slot)) {
+                    self.check_revision(revision).await?;
+                }
+                let forged =
+                    |slot: SlotId| self.client.damaged(&slot.record(), "no job has written it");
+                let is_guarded = is_complete && self.check_complete(claim).await?;
+                (finished, damage.or(surplus.map(forged)), is_guarded)
+            };
+        let released = Box::pin(self.release_withheld(claim, &finished, format)).await;
+        damage.map_or(released, Err)?;
+        if is_guarded {
+            self.remove_guarding_markers(claim.id).boxed().await?;
+        }
+        Ok(finished)
+    }
+
+    /// Writes the fence of `claim` with a `note`, and aborts the slots that are open. Returns all that have staging.
+    async fn fence_off(&self, claim: Claim, note: Bytes) -> Result<BTreeSet<SlotId>> {
         if claim.job.is_some() {
             self.check_is_ours(claim).await?;
         } else {
             self.check_claim_has(claim.id, &layout::generation(claim.id, claim.generation)).await?;
         }
         self.client.write(&layout::closed(claim), note).await?;
-        let revision = Revision::of(claim);
-        let unswept = self.abort_open_slots(claim).await?;
+        self.abort_open_slots(claim).await
+    }
 
-        // Aborted staging and checkpoints are deleted first, because publishing may need the space.
-        let limits = &claim.limits;
-        let remove_checkpoints = Box::pin(self.remove_checkpoints(claim));
-        let (FilledSlots { slots, surplus }, ()) =
-            try_join!(self.filled_slots(revision, limits), remove_checkpoints)?;
-        let is_aborted = |slot: &&SlotId| slots.binary_search(slot).is_err();
-        let aborted: Vec<_> = unswept.iter().filter(is_aborted).collect();
-        each(&aborted, self.sweeps_at_once(), |&&slot| self.sweep(slot)).await?;
+    /// The summaries of a first run in a bucket, if every sub-shuffle has a manifest whose files are all at their
+    /// keys. Nothing more can commit then, so this need not wait for the fence. `None` after any failure.
+    async fn if_all_published(&self, claim: Claim) -> Option<Vec<ManifestSummary>> {
+        let (revision, sub_shuffles) = (Revision::of(claim), claim.limits.sub_shuffles);
+        if self.client.is_file_system() || revision.number > 0 {
+            return None;
+        }
+        let staging = layout::staging(revision);
+        let (FilledSlots { slots, surplus }, staged) = try_join!(
+            self.filled_slots(revision, &claim.limits),
+            self.client.list(&staging, 1, Some)
+        )
+        .ok()?;
+        if slots.len() as u64 != sub_shuffles || surplus.is_some() || !staged.is_empty() {
+            return None;
+        }
+        let (finished, _) = self.finish_all(claim, &slots, &BTreeSet::new()).await.ok()?;
+        Some(finished).filter(|finished| finished.len() == slots.len())
+    }
 
-        // One damaged sub-shuffle must not keep the others from being published.
+    /// [Finishes](Self::finish) `slots`. One that is damaged does not keep the others from being published: it is
+    /// left out, and the first such error is returned too.
+    async fn finish_all(
+        &self,
+        claim: Claim,
+        slots: &[SlotId],
+        unswept: &BTreeSet<SlotId>,
+    ) -> Result<(Vec<ManifestSummary>, Option<Error>)> {
         let at_once =
-            self.closing.fits(limits.max_manifest_bytes()).min(CONCURRENT_COMMIT_REQUESTS);
+            self.closing.fits(claim.limits.max_manifest_bytes()).min(CONCURRENT_COMMIT_REQUESTS);
         let concurrency = concurrency_share(slots.len().min(at_once));
         let first_damage = &Mutex::new(None);
-        let finished = each(&slots, at_once, |slot| {
+        let finished = each(slots, at_once, |slot| {
             let finished = self.finish(claim, *slot, unswept.contains(slot), concurrency);
             finished.map(|outcome| match outcome {
                 Err(error) if !error.is_transient() => {
@@ -83,34 +148,20 @@ impl Destination {
                 outcome => outcome,
             })
         });
-        let is_complete = slots.len() as u64 == limits.sub_shuffles;
-        // A later revision takes the manifests of this one away.
-        let is_current = async {
-            if !is_complete && self.history(claim.id).await?.current > revision {
-                return Err(self.fenced(Fence::Updated));
-            }
-            Ok(())
-        };
-        let (finished, (), ()) =
-            try_join!(finished, self.sweep_leftovers(claim.id), Box::pin(is_current))?;
-        if is_complete || slots.iter().any(|slot| unswept.contains(slot)) {
-            // A file that was found in place may be a later result's, or a later revision's.
-            self.check_revision(revision).await?;
-        }
-        let forged = |slot: SlotId| self.client.damaged(&slot.record(), "no job has written it");
-        let damage = first_damage.lock().take().or(surplus.map(forged));
-        let finished: Vec<_> = finished.into_iter().flatten().collect();
+        let finished = finished.await?.into_iter().flatten().collect();
+        Ok((finished, first_damage.lock().take()))
+    }
+
+    /// Fails if the files of all manifests of `claim`, which have been found in place, may be a later result's or
+    /// a later revision's. Returns whether the result is now complete, and may hold markers at guarded keys.
+    async fn check_complete(&self, claim: Claim) -> Result<bool> {
+        let is_current = self.check_revision(Revision::of(claim));
         // An update's result is complete only once it is installed.
-        let is_last_step = is_complete && !claim.is_update();
-        if is_last_step {
-            self.client.forget_arrived_uploads(claim.id).boxed().await?;
+        if claim.is_update() || !self.client.records_uploads() {
+            return is_current.await.map(|()| false);
         }
-        let released = Box::pin(self.release_withheld(claim, &finished, format)).await;
-        damage.map_or(released, Err)?;
-        if is_last_step {
-            self.remove_guarding_markers(claim.id).boxed().await?;
-        }
-        Ok(finished)
+        let forget = self.client.forget_arrived_uploads(claim.id).boxed();
+        try_join!(is_current, forget, self.has_guards()).map(|((), (), has_guards)| has_guards)
     }
 
     /// Removes the files that only later stages read. Every sub-shuffle must have a manifest under

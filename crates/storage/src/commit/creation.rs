@@ -8,7 +8,7 @@
 //!   bring a placeholder back, but with another version. A placeholder is no claim.
 
 use bytes::Bytes;
-use futures::join;
+use futures::{join, try_join};
 use object_store::{ObjectMeta, PutMode};
 
 use super::{
@@ -17,7 +17,7 @@ use super::{
     client::place::replacing,
     records::{envelope, layout},
 };
-use crate::{Fence, Result, UploadKind, retry::with_new_uploads};
+use crate::{Fence, Result, Upload, UploadKind, retry::with_new_uploads};
 
 impl Destination {
     /// Makes `ours` the claim unless DEST has one, and returns the claim that stands.
@@ -29,13 +29,15 @@ impl Destination {
             let held = self.client.create(&layout::claim(), bytes, MAX_CLAIM_BYTES).await?;
             return self.decode_claim_record(&held);
         }
-        if self.has_placeholders() {
+        let standing = if self.has_placeholders() {
             Box::pin(self.replace_placeholder(&bytes)).await?;
+            self.claim_record().await?
         } else {
-            self.check_publishing_is_conditional().await?;
-            with_new_uploads(|| self.upload_claim(bytes.clone())).await?;
-        }
-        self.claim_record().await?.ok_or_else(|| self.fenced(Fence::Wiped))
+            let has_rivals_to_revoke =
+                Box::pin(with_new_uploads(|| self.upload_claim(bytes.clone()))).await?;
+            Box::pin(self.claim_after_upload(has_rivals_to_revoke)).await?
+        };
+        standing.ok_or_else(|| self.fenced(Fence::Wiped))
     }
 
     /// Whether an empty object at the claim's key is a placeholder.
@@ -68,22 +70,46 @@ impl Destination {
         self.client.put_if(&key, claim, &replacing(&seen)).await.map(drop)
     }
 
-    async fn upload_claim(&self, claim: Bytes) -> Result<()> {
+    /// Returns whether the server has taken `claim`, and lets this job list the uploads of its rivals.
+    async fn upload_claim(&self, claim: Bytes) -> Result<bool> {
         let (client, key) = (&self.client, layout::claim());
-        let (upload, listed) = join!(client.open_upload(&key, claim), client.open_uploads(&key));
-        let Some(upload) = upload? else { return Ok(()) };
+        let (upload, listed, is_fit) = join!(
+            client.open_upload(&key, claim),
+            client.open_uploads(&key),
+            self.check_publishing_is_conditional(),
+        );
+        let Some(upload) = upload? else { return is_fit.map(|()| false) };
         let can_list = listed.is_ok();
-        if let Err(error) = self.unless_revoking_is_needless(listed.map(drop)).await {
+        let check = async {
+            is_fit?;
+            self.unless_revoking_is_needless(listed.map(drop)).await
+        };
+        if let Err(error) = check.await {
             client.give_up([&upload]).await;
             return Err(error);
         }
-        if client.complete(&key, &upload, &PutMode::Create, 0).await?.is_none() || !can_list {
-            return Ok(());
+        let upload = Upload { trusts_condition: client.probes.trusts_completions(), ..upload };
+        Ok(client.complete(&key, &upload, &PutMode::Create, 0).await?.is_some() && can_list)
+    }
+
+    /// Reads the claim that stands. If this job `revokes` the other uploads to its key, it does so too.
+    ///
+    /// Some servers ignore the condition of a completion, so a racing job that has seen the key free could still
+    /// replace the claim. Its upload is open by now, and on such a server it is aborted before the claim is read.
+    async fn claim_after_upload(&self, revokes: bool) -> Result<Option<ClaimRecord>> {
+        let (client, key) = (&self.client, layout::claim());
+        let revoke = async {
+            if !revokes {
+                return Ok(());
+            }
+            let abort = async { client.abort(&key, &client.open_uploads(&key).await?).await };
+            self.unless_revoking_is_needless(abort.await).await
+        };
+        if client.probes.trusts_completions() {
+            return try_join!(revoke, self.claim_record()).map(|((), standing)| standing);
         }
-        // Some servers ignore the condition of a completion, so a racing job that has seen the key free
-        // could still replace this claim. Its upload is open by now.
-        let revoke = async { client.abort(&key, &client.open_uploads(&key).await?).await };
-        self.unless_revoking_is_needless(revoke.await).await
+        revoke.await?;
+        self.claim_record().await
     }
 
     /// Passes on the `outcome` of listing or aborting uploads. A job needs no permission for those

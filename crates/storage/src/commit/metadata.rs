@@ -9,15 +9,17 @@
 use std::{collections::BTreeSet, ops::Range};
 
 use bytes::Bytes;
+use futures::{FutureExt, TryFutureExt, join};
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
+use tokio::sync::OnceCell;
 
 use super::{
     BOOKKEEPING, Claim, Destination, ManifestSummary, MetadataFormat, ResultFile, ResultMetadata,
     Staged,
-    client::{CONCURRENT_COMMIT_REQUESTS, each},
+    client::{CONCURRENT_COMMIT_REQUESTS, each, place::MAX_OPEN_UPLOADS},
     ownership::{BLANK, Documents, Found},
-    publish::Replacing,
+    publish::{Check, MoveOrder, Replacing},
     records::{
         envelope,
         layout::{self, Revision},
@@ -93,6 +95,30 @@ impl Destination {
         replacing: Replacing<'_>,
     ) -> Result<()> {
         self.publish_in_steps(revision, staged, replacing, |_| false).await
+    }
+
+    /// Like [`Self::publish_metadata`], for the first metadata of a result. Nothing appears unless `check` passes,
+    /// which may be asked for again afterwards. In a bucket all uploads are opened before it.
+    pub(super) async fn publish_first_metadata(
+        &self,
+        revision: Revision,
+        staged: &[Staged],
+        documents: &Documents<'_>,
+        check: Check<'_>,
+    ) -> Result<()> {
+        let blanks = Replacing::Blanks(documents);
+        if self.client.is_file_system() || staged.len() > MAX_OPEN_UPLOADS {
+            check().await?;
+            return self.publish_metadata(revision, staged, blanks).await;
+        }
+        let (folder, files) = (layout::metadata_staging(revision), Vec::from_iter(staged));
+        let order = MoveOrder { after: Some(check), last_waits: true };
+        let moved = self
+            .move_in_order(revision, &folder, &files, blanks, CONCURRENT_COMMIT_REQUESTS, order)
+            .await?;
+        let litter = moved.litter(staged.iter().map(|file| layout::staged(&folder, file)));
+        self.client.remove(&folder, litter).await?;
+        check().await
     }
 
     /// Like [`Self::publish_metadata`], but the objects whose keys `go_first` are moved before all others.
@@ -181,8 +207,9 @@ impl Destination {
         }
         let revision = Revision::of(claim);
         let _room = self.closing.reserve(claim.max_withheld_bytes + claim.max_contents_bytes).await;
-        let due = self.due_documents(claim, published).await?;
-        let Some(contents) = self.recorded_contents(claim).await? else {
+        let (due, contents) =
+            join!(self.due_documents(claim, published), self.recorded_contents(claim));
+        let (due, Some(contents)) = (due?, contents?) else {
             return Err(self.removed(revision, &layout::contents(revision)).await);
         };
         let documents = &Documents::new(&contents, format);
@@ -191,9 +218,15 @@ impl Destination {
             let lacking = self.lacking_documents(revision, &due, documents).await?;
             let staged =
                 self.stage_metadata(revision, rand::random(), &lacking, &|_| false).await?;
-            self.check_claim_has(claim.id, &generation).await?;
-            self.check_revision(revision).await?;
-            self.publish_metadata(revision, &staged, Replacing::Blanks(documents)).await?;
+            let checked = OnceCell::new();
+            let look = || async {
+                let has_claim = self.check_claim_has(claim.id, &generation);
+                let (has_claim, is_current) =
+                    join!(has_claim, self.check_has_no_successor(revision));
+                has_claim.and(is_current)
+            };
+            let check = || checked.get_or_try_init(look).map_ok(drop).boxed();
+            self.publish_first_metadata(revision, &staged, documents, &check).await?;
             self.client.remove_tree(&layout::metadata_staging(revision)).await
         };
         let mut outcome = release().await;

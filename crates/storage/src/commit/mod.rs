@@ -125,6 +125,8 @@ pub struct Destination {
     term: u64,
     /// The id of a new claim, if it is not to be drawn here.
     new_claim_id: Option<u64>,
+    /// See [`Self::seen_free`].
+    was_free: bool,
     /// See [`Self::extending`].
     extended: Arc<BTreeSet<String>>,
 }
@@ -141,6 +143,7 @@ impl Destination {
             user: None,
             term: 0,
             new_claim_id: None,
+            was_free: false,
             extended: Arc::default(),
         }
     }
@@ -155,6 +158,12 @@ impl Destination {
         self
     }
 
+    /// Makes the destination share what probes have shown with others in its bucket.
+    pub(crate) fn remembering(mut self, probes: Arc<probe::PassedProbes>) -> Self {
+        self.client.probes = probes;
+        self
+    }
+
     /// Makes the destination act for the coordinator of `term`.
     #[must_use]
     pub fn in_term(self, term: u64) -> Self {
@@ -166,6 +175,13 @@ impl Destination {
     #[must_use]
     pub fn with_new_claim_id(self, id: u64) -> Self {
         Self { new_claim_id: Some(id), ..self }
+    }
+
+    /// Lets a claim skip its first look at DEST, which has just been seen to be [free](Self::is_free). The look
+    /// that decides follows the claim.
+    #[must_use]
+    pub fn seen_free(self) -> Self {
+        Self { was_free: true, ..self }
     }
 
     /// Makes a new claim name `user` as the result's [owner](Self::owner).

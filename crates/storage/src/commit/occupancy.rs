@@ -4,6 +4,7 @@
 //! [delete marker](super::removal), which on Azure can arrive after the deletion has ended (journal 1002),
 //! and which stays at a [guarded](super::guard) key.
 
+use futures::try_join;
 use object_store::{ObjectMeta, path::Path};
 
 use super::{
@@ -24,6 +25,14 @@ struct Occupancy {
 }
 
 impl Destination {
+    /// Whether one look at a bucket shows no claim, no data and no pending request in DEST. Writes nothing.
+    pub async fn is_free(&self) -> Result<bool> {
+        let root = Path::default();
+        let (claim, data, is_pending) =
+            try_join!(self.claim_record(), self.list_data(&root), self.is_any_pending())?;
+        Ok(!self.client.is_file_system() && claim.is_none() && data.is_empty() && !is_pending)
+    }
+
     /// Lists the children of `folder` that may be data. In a user's DEST it stops at the first.
     pub(super) async fn list_data(&self, folder: &Path) -> Result<Vec<ListedChild>> {
         let is_data = |child: &ListedChild| match child {

@@ -1,10 +1,19 @@
 //! Testing that a store does what commits and leases rest on, and that a DEST lies in no other.
 
-use std::{future::ready, os::unix::fs::MetadataExt, pin::pin};
+use std::{
+    future::ready,
+    os::unix::fs::MetadataExt,
+    pin::pin,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
 use bytes::Bytes;
-use futures::{StreamExt, future::try_join_all, stream};
-use object_store::{ObjectStoreExt, PutMode, path::Path};
+use futures::{StreamExt, future::try_join_all, join, stream, try_join};
+use object_store::{ObjectStore, ObjectStoreExt, PutMode, path::Path};
+use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
@@ -24,10 +33,57 @@ use crate::{
 const RACING_WRITERS: usize = 16;
 /// How many of the folders above a DEST are looked into at once.
 const CONCURRENT_LOOKUPS: usize = 16;
+/// A probe takes seven requests and five round trips, and then saves one request for each file.
+const MIN_FILES_TO_PROBE: usize = 64;
 const STICKY: u32 = 0o1000;
 const CONTENT: Bytes = Bytes::from_static(b"probe");
 
+/// The probes that one client of a bucket has passed. A failure is not remembered, since an operator may mend
+/// its cause.
+#[derive(Debug, Default)]
+pub(crate) struct PassedProbes {
+    put_if_absent: AtomicBool,
+    /// An upload that needed a free key has replaced no object.
+    completion: AtomicBool,
+    /// The server has also said so, and has kept that upload open.
+    clean_refusal: AtomicBool,
+}
+
+impl PassedProbes {
+    /// The record of `client`. Other settings or credentials make another client, which is probed anew.
+    pub fn of(client: &Arc<dyn ObjectStore>) -> Arc<Self> {
+        type Entry = (Weak<dyn ObjectStore>, Arc<PassedProbes>);
+        static ALL: Mutex<Vec<Entry>> = Mutex::new(Vec::new());
+        let (client, mut all) = (Arc::downgrade(client), ALL.lock());
+        if let Some((_, passed)) = all.iter().find(|(known, _)| known.ptr_eq(&client)) {
+            return passed.clone();
+        }
+        all.retain(|(known, _)| known.strong_count() > 0);
+        let passed = Arc::<Self>::default();
+        all.push((client, passed.clone()));
+        passed
+    }
+
+    /// Whether a completion that needs a free key can be sent without a look at that key.
+    pub fn trusts_completions(&self) -> bool {
+        self.clean_refusal.load(Relaxed)
+    }
+}
+
 impl Destination {
+    /// Like [`Self::probe_put_if_absent`], unless the bucket has passed that before.
+    pub(crate) async fn check_has_put_if_absent(&self) -> Result<()> {
+        if !self.is_known_to_have_put_if_absent() {
+            self.probe_put_if_absent().await?;
+            self.client.probes.put_if_absent.store(true, Relaxed);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn is_known_to_have_put_if_absent(&self) -> bool {
+        self.client.probes.put_if_absent.load(Relaxed)
+    }
+
     /// Creates one object twice, and refuses the store unless the second attempt fails. The object
     /// is deleted again.
     pub async fn probe_put_if_absent(&self) -> Result<()> {
@@ -41,11 +97,7 @@ impl Destination {
     async fn ignores_put_if_absent(&self) -> Result<bool> {
         let key = probe_key();
         match self.client.put_if_absent(&key, &CONTENT).await {
-            Err(Error::Store { cause, .. })
-                if StoreErrorKind::of(&cause) == StoreErrorKind::Unsupported =>
-            {
-                return Err(self.unfit(NO_PUT_IF_ABSENT));
-            }
+            Err(error) if is_unsupported(&error) => return Err(self.unfit(NO_PUT_IF_ABSENT)),
             first => first?,
         };
         let was_overwritten = self.client.put_if_absent(&key, &CONTENT).await;
@@ -71,8 +123,8 @@ impl Destination {
     /// Refuses the store, for this `consequence`, if an upload that needs a free key replaces an object.
     pub(super) async fn probe_completion(&self, consequence: &str) -> Result<()> {
         // A deletion of the result may have removed the object before the completion.
-        if self.ignores_completion_condition().await? && self.ignores_completion_condition().await?
-        {
+        let ignores = || self.ignores_completion_condition(probe_key());
+        if ignores().await? && ignores().await? {
             let problem =
                 format!("its server ignores the condition of a multipart upload, so {consequence}");
             return Err(bad(&self.location().to_string(), problem));
@@ -80,17 +132,51 @@ impl Destination {
         Ok(())
     }
 
-    async fn ignores_completion_condition(&self) -> Result<bool> {
-        let (client, key) = (&self.client, probe_key());
-        client.write(&key, Bytes::new()).await?;
+    /// Probes the server in `folder`, if that can save a request for each of so many `files`. The process that
+    /// publishes may not be the one that has claimed DEST.
+    pub(super) async fn probe_before_publishing(&self, folder: &Path, files: usize) {
+        if self.client.records_uploads() && self.may_repeat_deletes() && files >= MIN_FILES_TO_PROBE
+        {
+            let key = folder.clone().join(format!("probe-{:016x}", rand::random::<u64>()));
+            Box::pin(self.ignores_completion_condition(key)).await.ok();
+        }
+    }
+
+    /// Completes an upload that needs a free key over an object at `key`, unless the server has passed that before.
+    async fn ignores_completion_condition(&self, key: Path) -> Result<bool> {
+        let (client, passed) = (&self.client, &self.client.probes);
+        if passed.completion.load(Relaxed) {
+            return Ok(false);
+        }
         let complete = || async {
-            let Some(upload) = client.open_upload(&key, CONTENT).await? else { return Ok(None) };
+            let (written, upload) =
+                join!(client.write(&key, Bytes::new()), client.open_upload(&key, CONTENT));
+            let Some(upload) = upload? else { return written.map(|()| false) };
             let upload = Upload { trusts_condition: true, ..upload };
-            client.complete(&key, &upload, &PutMode::Create, 0).await
+            let answer = match written {
+                Ok(()) => {
+                    client.send_completion(&key, &upload, &PutMode::Create, 0).await.flatten()
+                }
+                Err(error) => Err(error),
+            };
+            if answer.is_err() {
+                client.give_up([&upload]).await;
+            }
+            let answer = match answer {
+                Err(error) if is_unsupported(&error) => return Ok(true),
+                answer => answer?,
+            };
+            // A job may lack the permission to abort.
+            let abort = async { Ok(client.abort_one(&key, &upload.id).await.unwrap_or(false)) };
+            let (len, was_open) = try_join!(client.len(&key), abort)?;
+            if len == Some(0) && answer.is_none() {
+                passed.completion.store(true, Relaxed);
+                passed.clean_refusal.store(was_open, Relaxed);
+            }
+            Ok(len != Some(0))
         };
-        with_new_uploads(complete).await?;
-        let len = client.len(&key).await?;
-        client.remove(&BOOKKEEPING.into(), vec![key]).await.map(|()| len != Some(0))
+        let ignores = with_new_uploads(complete).await?;
+        client.remove(&BOOKKEEPING.into(), vec![key]).await.map(|()| ignores)
     }
 
     /// Tries each kind of request that a commit makes, in a folder that is deleted again.
@@ -119,7 +205,11 @@ impl Destination {
             [Move { from: staged, to: published.clone(), len, checksum, mode, replaced: None }];
         // Under a claim, a store that can rename an object is asked to.
         let claim = client.takes_source(&publish[0]).then_some(0);
-        let job = claim.map(|id| Publisher { revision: Revision::first(id), masks: false });
+        let job = claim.map(|id| Publisher {
+            revision: Revision::first(id),
+            masks: false,
+            last_waits: false,
+        });
         client.place_under(job, &publish, 1, || ready(Ok(()))).await?;
         if !client.is_file_system() {
             client.open_uploads(&published).await?;
@@ -138,6 +228,10 @@ impl Destination {
 
 const NO_PUT_IF_ABSENT: &str = "its store has no put-if-absent (conditional writes), so two \
                                 writers could overwrite each other";
+
+fn is_unsupported(error: &Error) -> bool {
+    matches!(error, Error::Store { cause, .. } if StoreErrorKind::of(cause) == StoreErrorKind::Unsupported)
+}
 
 pub(super) fn probe_key() -> Path {
     Path::from(format!("{BOOKKEEPING}/probe-{:016x}", rand::random::<u64>()))

@@ -1,9 +1,14 @@
 //! Moving committed files from staging to their final keys.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use futures::try_join;
+use futures::{
+    FutureExt, TryFutureExt,
+    future::{BoxFuture, OptionFuture},
+    join, try_join,
+};
 use object_store::{PutMode, path::Path};
+use tokio::sync::OnceCell;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
@@ -20,6 +25,8 @@ use crate::{Error, Fence, Result, commit::client::CONCURRENT_COMMIT_REQUESTS, fs
 
 /// How often a file is moved, if other publishers keep revoking its upload.
 const MAX_MOVES: usize = 8;
+/// How many files of a new manifest are moved at once in a bucket. The job's end waits for the last manifest.
+const CONCURRENT_NEW_MOVES: usize = 4 * CONCURRENT_COMMIT_REQUESTS;
 const LOST: &str = "it was committed, and has been lost since";
 
 /// How many more names than its manifest has files a publisher lists in a staging folder. The folder
@@ -39,13 +46,97 @@ pub(super) enum Replacing<'a> {
     Outdated(&'a BTreeMap<Path, Expected<'a>>),
 }
 
+/// A check that can be asked for several times.
+pub(super) type Check<'a> = &'a (dyn Fn() -> BoxFuture<'a, Result<()>> + Sync);
+
+/// What the files of one move in a bucket wait for. Their uploads are opened meanwhile.
+#[derive(Clone, Copy, Default)]
+pub(super) struct MoveOrder<'a> {
+    /// Must pass before any upload is completed. It is not asked for if there is none to complete.
+    pub after: Option<Check<'a>>,
+    /// See [`Publisher::last_waits`].
+    pub last_waits: bool,
+}
+
+/// What a move has left behind.
+pub(super) struct Moved {
+    /// The staged names that are known to be gone.
+    pub renamed: Vec<Path>,
+    /// The record of some uploads that have all arrived.
+    pub spent_record: Option<Path>,
+}
+
+impl Moved {
+    /// The keys that are still to be deleted, if these were `staged`.
+    pub fn litter(self, staged: impl IntoIterator<Item = Path>) -> Vec<Path> {
+        let renamed = BTreeSet::from_iter(self.renamed);
+        let left = staged.into_iter().filter(|name| !renamed.contains(name));
+        self.spent_record.into_iter().chain(left).collect()
+    }
+}
+
 impl Destination {
     /// Makes sure that every file of the manifest is durably at its final key, and then deletes
     /// the slot's staging. Any number of callers may do so, at once or one after another.
     ///
     /// An update's result files stay staged, until [`Self::publish_revision`].
     pub async fn publish(&self, committed: &Committed) -> Result<()> {
+        if committed.is_new && committed.slot.revision.number == 0 && !self.client.is_file_system()
+        {
+            return Box::pin(self.publish_new(committed)).await;
+        }
         self.publish_by(committed, 2 * CONCURRENT_COMMIT_REQUESTS).await
+    }
+
+    /// Publishes a first run's manifest that this process has just written in a bucket. All its files were staged
+    /// then, so their uploads are opened before the staging is listed again.
+    async fn publish_new(&self, Committed { slot, manifest, .. }: &Committed) -> Result<()> {
+        let (folder, revision) = (&slot.staging(), slot.revision);
+        let (files, listing) = (Vec::from_iter(&manifest.files), OnceCell::new());
+        let look = || {
+            listing.get_or_try_init(|| async {
+                let (listed, may_be_cut_short) = self.staging_of_committed(*slot, manifest).await?;
+                let is_damaged = |file: &&Staged| {
+                    listed.get(&layout::staged(folder, file)).is_some_and(|&len| len != file.len)
+                };
+                if let Some(file) = manifest.files.iter().find(is_damaged) {
+                    let key = self.published_key(revision.claim, file)?;
+                    return Err(self.lost(revision, &key, LOST).await);
+                }
+                Ok((listed, may_be_cut_short))
+            })
+        };
+        let order = MoveOrder { after: Some(&|| look().map_ok(drop).boxed()), last_waits: false };
+        let (nothing, concurrency) = (Replacing::Nothing, CONCURRENT_NEW_MOVES);
+        let (moved, ()) = join!(
+            self.move_in_order(revision, folder, &files, nothing, concurrency, order),
+            self.probe_before_publishing(folder, files.len()),
+        );
+        let (moved, (listed, may_be_cut_short)) = (moved?, look().await?);
+        self.client.remove(folder, moved.litter(listed.keys().cloned())).await?;
+        if *may_be_cut_short { self.client.remove_tree(folder).await } else { Ok(()) }
+    }
+
+    /// Like [`Self::list_staging`], and fails unless `manifest` is durably in `slot`, under a live claim.
+    async fn staging_of_committed(
+        &self,
+        slot: SlotId,
+        manifest: &Manifest,
+    ) -> Result<(BTreeMap<Path, u64>, bool)> {
+        let record = slot.record();
+        let (listing, durable, ()) = try_join!(
+            self.list_staging(slot, manifest),
+            self.client.durable_len(&record),
+            self.check_claim(slot.revision.claim),
+        )?;
+        // In a bucket, each batch of moves makes this check.
+        if self.client.is_file_system() {
+            self.check_has_no_successor(slot.revision).await?;
+        }
+        if durable.is_none() {
+            return Err(self.removed(slot.revision, &record).await);
+        }
+        Ok(listing)
     }
 
     /// Reads the published files of `committed`, and fails if one lacks its checksum. The stages
@@ -66,20 +157,8 @@ impl Destination {
     /// Like [`Self::publish`], with `concurrency` requests in flight.
     pub(super) async fn publish_by(&self, committed: &Committed, concurrency: usize) -> Result<()> {
         let Committed { slot, manifest, .. } = committed;
-        let (folder, record) = (slot.staging(), slot.record());
-        let ((mut left, may_be_cut_short), durable, ()) = try_join!(
-            self.list_staging(*slot, manifest),
-            self.client.durable_len(&record),
-            self.check_claim(slot.revision.claim),
-        )?;
-        // In a bucket, each batch of moves makes this check.
-        if self.client.is_file_system() {
-            self.check_has_no_successor(slot.revision).await?;
-        }
-        if durable.is_none() {
-            return Err(self.removed(slot.revision, &record).await);
-        }
-
+        let folder = slot.staging();
+        let (mut left, may_be_cut_short) = self.staging_of_committed(*slot, manifest).await?;
         let (mut waiting, mut moved) = (Vec::new(), Vec::new());
         for file in &manifest.files {
             let name = layout::staged(&folder, file);
@@ -143,19 +222,41 @@ impl Destination {
         replacing: Replacing<'_>,
         concurrency: usize,
     ) -> Result<Vec<Path>> {
+        let order = MoveOrder::default();
+        let moved = self.move_in_order(revision, folder, files, replacing, concurrency, order);
+        let Moved { renamed, spent_record } = moved.await?;
+        self.client.forget_uploads(spent_record).await.map(|()| renamed)
+    }
+
+    /// Like [`Self::move_into_place`], but it keeps an `order`, and leaves a record for the caller to delete.
+    pub(super) async fn move_in_order(
+        &self,
+        revision: Revision,
+        folder: &Path,
+        files: &[&Staged],
+        replacing: Replacing<'_>,
+        concurrency: usize,
+        MoveOrder { after, last_waits }: MoveOrder<'_>,
+    ) -> Result<Moved> {
         let first = each(files, concurrency, |&file| async move {
             let first = Box::pin(self.first_move(revision, folder, file, replacing)).await?;
             Ok(first.map(|first| (file, first)))
         });
         let (mut files, mut moves): (Vec<_>, Vec<_>) = first.await?.into_iter().flatten().unzip();
-        let (check, mut renamed) = (|| self.check_revision(revision), Vec::new());
+        let check = || async {
+            let also = OptionFuture::from(after.map(|after| after()));
+            let (checked, also) = join!(self.check_revision(revision), also);
+            also.unwrap_or(Ok(())).and(checked)
+        };
+        let mut renamed = Vec::new();
         let mut client = self.client.clone();
         if client.is_file_system()
             && matches!(replacing, Replacing::Files(_) | Replacing::Outdated(_))
         {
             client.extensions.insert(UnlessExists(layout::next(revision).into()));
         }
-        let publisher = Publisher { revision, masks: matches!(replacing, Replacing::Outdated(_)) };
+        let masks = matches!(replacing, Replacing::Outdated(_));
+        let publisher = Publisher { revision, masks, last_waits };
         for _ in 0..MAX_MOVES {
             // A guarded key is never free.
             let replacements = moves.iter().filter(|file| file.mode != PutMode::Create);
@@ -164,7 +265,7 @@ impl Destination {
             let visible = visible.map(|file| (file.to.as_ref(), file.checksum)).collect();
             Box::pin(self.check_revives_no_write(&visible, None)).await?;
             let placing = client.place_under(Some(publisher), &moves, concurrency, check);
-            let (placed, mut unplaced) = (Box::pin(placing).await?, Vec::new());
+            let ((placed, spent_record), mut unplaced) = (Box::pin(placing).await?, Vec::new());
             for ((file, tried), is_placed) in files.into_iter().zip(moves).zip(placed) {
                 if !is_placed {
                     unplaced.push((file, tried));
@@ -178,7 +279,7 @@ impl Destination {
             });
             (files, moves) = again.await?.into_iter().flatten().unzip();
             if moves.is_empty() {
-                return Ok(renamed);
+                return Ok(Moved { renamed, spent_record });
             }
         }
         let source = "other requests keep getting in its way".into();

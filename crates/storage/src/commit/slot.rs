@@ -1,7 +1,7 @@
 //! The steps of one sub-shuffle up to its commit: open, stage, commit.
 
 use bytes::Bytes;
-use futures::{Stream, StreamExt, TryStreamExt, stream, try_join};
+use futures::{Stream, StreamExt, TryStreamExt, future::OptionFuture, join, stream, try_join};
 use object_store::{PutMode, path::Path};
 
 use super::{
@@ -74,16 +74,25 @@ impl Destination {
     /// one. Every leader must call this before anything is staged or committed.
     pub async fn open(&self, claim: Claim, sub_shuffle: u64) -> Result<Slot> {
         let (slot, limits) = (SlotId::new(claim, sub_shuffle), &claim.limits);
-        if claim.job.is_some() {
-            self.check_is_ours(claim).await?;
-        }
+        // A first job in a bucket has no earlier slots, and its intent creates no folder.
+        let announces_early = claim.generation == 0 && !self.client.is_file_system();
+        let intent = slot.intent();
+        let announce = || self.client.write(&intent, Bytes::new());
+        let (is_ours, announced) = join!(
+            OptionFuture::from(claim.job.map(|_| self.check_is_ours(claim))),
+            OptionFuture::from(announces_early.then(announce)),
+        );
+        is_ours.transpose()?;
         if let Some(committed) = self.abort_earlier_slots(slot, limits).await?
             && !(self.needs_repair(&committed, limits).await?
                 && self.client.len(&slot.record()).await?.is_none())
         {
             return Ok(Slot::Committed(committed));
         }
-        self.client.write(&slot.intent(), Bytes::new()).await?;
+        match announced {
+            Some(announced) => announced?,
+            None => announce().await?,
+        }
         let (content, fence, ()) =
             try_join!(self.read_slot(slot, limits), self.fence(claim), self.check_claim(claim.id))?;
         let content = match (content, fence) {

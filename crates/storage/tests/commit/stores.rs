@@ -214,7 +214,7 @@ async fn a_tiny_job_takes_few_round_trips() {
     dest.close(claim, &Documents).await.unwrap();
     let round_trips = [claimed, published - claimed, start.elapsed().as_secs() - published];
     // Each of the three batches of copies checks the claim.
-    assert_eq!(round_trips, [10, 9, 6]);
+    assert_eq!(round_trips, [8, 8, 6]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -23,7 +23,7 @@ use object_store::{
 use serde::de::DeserializeOwned;
 
 use self::place::Bucket;
-use super::{RecordBudget, records::envelope};
+use super::{RecordBudget, probe::PassedProbes, records::envelope};
 use crate::{
     Backoff, Error, Location, Result, UploadKind,
     error::{CHANGED_UNDER_JOB, is_bucket_full, is_full},
@@ -52,6 +52,8 @@ pub(crate) struct DestClient {
     pub max_server_copy_bytes: u64,
     /// Unused on a file system.
     pub bucket: Bucket,
+    /// What the bucket has been seen to do.
+    pub probes: Arc<PassedProbes>,
     /// What is sent with each [`write`](Self::write).
     pub extensions: Extensions,
     /// The metadata of each object that it writes.
@@ -68,7 +70,7 @@ impl DestClient {
         let max_server_copy_bytes = Tuning::default().max_server_copy_bytes;
         let writes = Arc::new(PlainWrites(Arc::clone(&store)));
         let bucket = Bucket { writes, prefix: Path::default(), ignores_uploads: false };
-        let (extensions, attributes) = Default::default();
+        let (probes, extensions, attributes) = Default::default();
         Self {
             store,
             location,
@@ -76,6 +78,7 @@ impl DestClient {
             copying,
             max_server_copy_bytes,
             bucket,
+            probes,
             extensions,
             attributes,
         }

@@ -1,14 +1,12 @@
 //! Moving files inside DEST: by renaming on a file system, and by an [`Upload`] in a bucket.
 
+mod batch;
 mod completions;
 
 use std::sync::{Arc, Once};
 
 use bytes::Bytes;
-use futures::{
-    FutureExt,
-    future::{join_all, try_join_all},
-};
+use futures::future::{join_all, try_join_all};
 use object_store::{
     ObjectMeta, ObjectStoreExt, PutMode, RenameOptions, RenameTargetMode, UpdateVersion, path::Path,
 };
@@ -29,7 +27,7 @@ use crate::{
 };
 
 /// The most uploads that are opened before one check of the claim.
-const MAX_OPEN_UPLOADS: usize = 256;
+pub(crate) const MAX_OPEN_UPLOADS: usize = 512;
 /// How to allow what is refused because a gateway [may repeat requests](ConditionalWrites::may_repeat_requests).
 pub(crate) const NO_REPEATS_ADVICE: &str = "Or, if no gateway repeats requests, set \
     GRIDSHIFT_NO_REPEATED_REQUESTS=1 for clients and nodes.";
@@ -104,29 +102,38 @@ impl DestClient {
         concurrency: usize,
         check: impl Fn() -> F,
     ) -> Result<Vec<bool>> {
-        self.place_under(None, moves, concurrency, check).await
+        Ok(self.place_under(None, moves, concurrency, check).await?.0)
     }
 
     /// Like [`Self::place`]. With a `publisher`, whoever deletes its claim can stop even a write that the store has
     /// begun: on S3 the uploads are [recorded](completions), and on GCS they take their sources.
+    ///
+    /// If all files have arrived, it leaves the record of the last batch and returns its key, for the caller to
+    /// delete with the sources.
     pub async fn place_under<F: Future<Output = Result<()>>>(
         &self,
         publisher: Option<Publisher>,
         moves: &[Move],
         concurrency: usize,
         check: impl Fn() -> F,
-    ) -> Result<Vec<bool>> {
+    ) -> Result<(Vec<bool>, Option<Path>)> {
         if self.is_file_system() {
-            return each(moves, concurrency, |file| self.rename(file)).await;
+            return Ok((each(moves, concurrency, |file| self.rename(file)).await?, None));
         }
-        let mut placed = vec![false; moves.len()];
+        let (mut placed, mut spent_record) = (vec![false; moves.len()], None);
         let indices: Vec<_> = (0..moves.len()).collect();
         for batch in indices.chunks(MAX_OPEN_UPLOADS) {
             let (mut due, mut backoff) = (batch.to_vec(), Backoff::for_commits());
             while !due.is_empty() {
+                self.forget_uploads(spent_record.take()).await?;
                 let files: Vec<_> = due.iter().map(|&index| moves[index].clone()).collect();
-                let outcomes =
+                // A file that waits is not tried again here, since it has no conflict of its own.
+                let has_last = due.last() == indices.last();
+                let publisher = publisher
+                    .map(|own| Publisher { last_waits: own.last_waits && has_last, ..own });
+                let (outcomes, record) =
                     Box::pin(self.place_batch(publisher, &files, concurrency, &check)).await?;
+                spent_record = record;
                 let mut conflict = None;
                 for (index, outcome) in std::mem::take(&mut due).into_iter().zip(outcomes) {
                     match outcome {
@@ -142,64 +149,8 @@ impl DestClient {
                 }
             }
         }
-        Ok(placed)
-    }
-
-    /// Opens an upload for each file of `batch`, and completes them all after one `check`. A file's own
-    /// error says that it needs a new upload.
-    async fn place_batch<F: Future<Output = Result<()>>>(
-        &self,
-        publisher: Option<Publisher>,
-        batch: &[Move],
-        concurrency: usize,
-        check: &impl Fn() -> F,
-    ) -> Result<Vec<Result<bool>>> {
-        let claim = publisher.map(|own| own.revision.claim);
-        let suffix =
-            publisher.filter(|_| self.records_uploads()).map(Publisher::suffix).unwrap_or_default();
-        let name = &format!("{:016x}{suffix}", rand::random::<u64>());
-        let begun = each(batch, concurrency, |file| async move {
-            if self.is_plain_copy(file) {
-                return Ok((self.copy(file).await?, None));
-            }
-            let takes_source = claim.is_some() && self.takes_source(file);
-            let upload = self.open_copy(file, name).boxed().await?;
-            Ok((false, upload.map(|upload| Upload { takes_source, ..upload })))
-        });
-        let begun: Vec<_> = batch.iter().zip(begun.await?).collect();
-        let uploads: Vec<_> = begun
-            .iter()
-            .filter_map(|(file, (_, upload))| Some((*file, upload.as_ref()?)))
-            .collect();
-        let record = match claim.filter(|_| self.records_uploads()) {
-            Some(claim) => self.record_uploads(claim, name, &uploads).await?,
-            None => None,
-        };
-        if !uploads.is_empty()
-            && let Err(error) = check().await
-        {
-            if self.forget_uploads(record).await.is_ok() {
-                let uploads: Vec<_> = uploads.iter().map(|&(_, upload)| upload).collect();
-                self.give_up(uploads).await;
-            }
-            return Err(error);
-        }
-        let completed = each(&begun, concurrency, |(file, (is_copied, upload))| async move {
-            let Some(upload) = upload else { return Ok((Ok(*is_copied), None)) };
-            let (is_placed, is_in_doubt) = self.complete_move(file, upload, name).await?;
-            Ok((is_placed, is_in_doubt.then_some((*file, upload))))
-        });
-        let (placed, doubtful): (Vec<_>, Vec<_>) = completed.await?.into_iter().unzip();
-        let doubtful: Vec<_> = doubtful.into_iter().flatten().collect();
-        // Whoever has removed the record has settled its uploads, perhaps by aborting them.
-        if let Some((claim, key)) = claim.zip(record.as_ref())
-            && doubtful.len() < uploads.len()
-            && (doubtful.is_empty() || self.len(key).await?.is_some())
-            && self.record_uploads(claim, name, &doubtful).await?.is_none()
-        {
-            self.forget_uploads(record).await?;
-        }
-        Ok(placed)
+        self.forget_uploads(spent_record.take_if(|_| placed.contains(&false))).await?;
+        Ok((placed, spent_record))
     }
 
     async fn rename(&self, Move { from, to, len, mode, .. }: &Move) -> Result<bool> {
@@ -227,8 +178,8 @@ impl DestClient {
         Ok(self.retry("publish", to, 0, copy).await?.is_some())
     }
 
-    /// Opens an upload with the content of `file`. `None` if its source is gone, or the upload revoked.
-    async fn open_copy(&self, file: &Move, batch: &str) -> Result<Option<Upload>> {
+    /// Gives `upload` the content of `file`, and returns its parts. `None` if the source is gone, or the upload revoked.
+    async fn copy_parts(&self, file: &Move, upload: &Upload) -> Result<Option<Vec<String>>> {
         let (kind, max_copy_bytes) = (self.upload_kind(), self.max_server_copy_bytes);
         let spans: Vec<_> = match kind {
             UploadKind::Blocks => ranges(file.len, part_len(file.len)).map(Some).collect(),
@@ -238,9 +189,8 @@ impl DestClient {
             UploadKind::Multipart | UploadKind::Copy => vec![None],
         };
         let spans: Vec<_> = spans.into_iter().enumerate().collect();
-        let mut upload = self.begin(&file.to, file.checksum, Some(batch.to_owned())).await?;
         let put_part = |(index, span): &(usize, Option<std::ops::Range<u64>>)| {
-            let (upload, index, span) = (&upload, *index, span.clone());
+            let (index, span) = (*index, span.clone());
             async move {
                 let len = span.as_ref().map_or(file.len, |span| span.end - span.start);
                 let part = UploadPart::Copy(self.bucket.key(&file.from), span.clone());
@@ -269,15 +219,7 @@ impl DestClient {
                 self.put_part(&file.to, upload, index, UploadPart::Bytes(bytes), 0).await
             }
         };
-        let parts = each(&spans, CONCURRENT_UPLOAD_PARTS, put_part).await;
-        match parts.map(|parts| parts.into_iter().collect()) {
-            Ok(Some(parts)) => upload.parts = parts,
-            failed => {
-                self.give_up([&upload]).await;
-                return failed.map(|_| None);
-            }
-        }
-        Ok(Some(upload))
+        Ok(each(&spans, CONCURRENT_UPLOAD_PARTS, put_part).await?.into_iter().collect())
     }
 
     fn refused_copy(&self, error: &Error) -> Error {
@@ -343,28 +285,8 @@ impl DestClient {
         version
     }
 
-    /// Completes the `upload` of `file`. Returns whether that has arrived, or else any conflict that has
-    /// stopped it, and whether it may still arrive.
-    async fn complete_move(
-        &self,
-        file: &Move,
-        upload: &Upload,
-        batch: &str,
-    ) -> Result<(Result<bool>, bool)> {
-        let version = self.send_completion(&file.to, upload, &file.mode, file.len).await?;
-        if self.upload_kind() != UploadKind::Multipart {
-            return Ok((version.map(|version| version.is_some()), false));
-        }
-        // While an S3 server works on a completion, it may answer a repeat of it with success or with
-        // an error. So no answer counts (journal 1926).
-        let has_arrived = self.is_of_batch(&file.to, batch).await?;
-        // A job may lack the permission to abort. The upload is then left to a deleter.
-        let is_settled = has_arrived || self.abort_one(&file.to, &upload.id).await.unwrap_or(false);
-        Ok((if has_arrived { Ok(true) } else { version.map(|_| false) }, !is_settled))
-    }
-
     /// The inner error is a conflict, after which this upload is not tried again.
-    async fn send_completion(
+    pub async fn send_completion(
         &self,
         key: &Path,
         upload: &Upload,

@@ -66,7 +66,7 @@ pub struct Upload {
     pub id: String,
     /// What [`ConditionalWrites::put_part`] has returned for each part, in order.
     pub parts: Vec<String>,
-    /// Whether the condition of its completion is left to the server alone, to test that server.
+    /// Whether the condition of its completion is left to the server alone: in a probe, or after one has passed.
     pub trusts_condition: bool,
     /// The name of the moves that began with it, which tells its object from any other at its key on S3.
     pub batch: Option<String>,

@@ -151,6 +151,9 @@ impl ConditionalWrites for S3Writes {
 
     /// Some servers ignore or refuse the condition of a completion, so the key is also looked at.
     async fn complete(&self, upload: &Upload, mode: &PutMode) -> Result<UpdateVersion> {
+        if upload.trusts_condition {
+            return self.complete_if(upload, mode).await;
+        }
         let found = match self.store.head(&upload.key).await {
             Err(Error::NotFound { .. }) => None,
             found => Some(found?.e_tag),
@@ -160,7 +163,7 @@ impl ConditionalWrites for S3Writes {
             PutMode::Create => found.is_none(),
             PutMode::Update(version) => found.as_ref() == Some(&version.e_tag),
         };
-        if !holds && !upload.trusts_condition {
+        if !holds {
             let (path, source) = (upload.key.to_string(), "it holds another object".into());
             return Err(Error::Precondition { path, source });
         }
