@@ -11,6 +11,7 @@ use std::{
     time::Duration,
 };
 
+use futures::{FutureExt, try_join};
 use gridshift_events::Event;
 use gridshift_failure::{Failure, FailureKind};
 use gridshift_formats::ListingStep;
@@ -21,10 +22,17 @@ use gridshift_storage::{Claim, Destination, Location, ResultMetadata, WriteMode}
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::{capacity_check::check_capacity, inputs, open_job_limits::OpenJobLimits, results};
+use super::{
+    capacity_check::check_capacity,
+    first_look::FirstLook,
+    inputs,
+    open_job_limits::OpenJobLimits,
+    planning_queues::PlanningTurn,
+    results,
+    submission::{AuthorizedSubmission, SubmitRequest},
+};
 use crate::{
-    CallToken, Caller, Error, JobId, Policy, Submission,
-    auth::OPERATOR,
+    Caller, Error, JobId, Policy, Submission,
     coordinator::{
         context::CoordinatorContext,
         jobs::{
@@ -34,59 +42,7 @@ use crate::{
         },
     },
     election::StoreAccess,
-    protocol::Account,
 };
-
-/// A submission, with who has made it.
-#[derive(Clone)]
-pub(super) struct SubmitRequest {
-    pub id: JobId,
-    pub caller: Caller,
-    pub token: CallToken,
-    /// The account that the client says it has.
-    pub account: Option<Account>,
-    pub submission: Submission,
-    /// What the client will remove or replace.
-    pub replaced: Vec<Location>,
-}
-
-impl SubmitRequest {
-    fn uid(&self) -> Option<u32> {
-        self.account.as_ref().map(|account| account.uid)
-    }
-
-    fn passes(&self) -> Vec<u64> {
-        self.account.iter().flat_map(|account| account.passes.clone()).collect()
-    }
-
-    /// Who wants the job.
-    fn subscriber(&self) -> Subscriber {
-        let user = self.caller.user().or(self.submission.user.as_deref()).unwrap_or(OPERATOR);
-        Subscriber { user: user.to_owned(), token_hash: self.token.hash(), uid: self.uid() }
-    }
-}
-
-/// A submission that the policy allows.
-pub(super) struct AuthorizedSubmission {
-    /// The request, with the locations that the policy has resolved.
-    pub request: SubmitRequest,
-    pub received_at: Instant,
-    /// DEST with its links resolved.
-    pub real_dest: Location,
-    /// The policy as it was when the submission came.
-    pub policy: Policy,
-}
-
-impl AuthorizedSubmission {
-    /// See [`JobRecord::has_untrusted_input`]. Whoever may run functions is trusted.
-    fn has_untrusted_input(&self) -> bool {
-        let Submission { source, request, .. } = &self.request.submission;
-        let others = request.other_sources().into_iter().flat_map(str::parse);
-        self.request.caller != Caller::Operator
-            && !request.has_functions()
-            && others.chain([source.clone()]).any(|source| self.policy.lets_anybody_write(&source))
-    }
-}
 
 /// What a submission that is not refused turns out to be.
 enum Prepared {
@@ -131,13 +87,17 @@ impl Acceptor {
     }
 
     /// Joins an identical job that is running, or records a new one.
-    pub async fn accept(&self, authorized: AuthorizedSubmission) -> Result<Acceptance, Error> {
+    pub async fn accept(
+        &self,
+        authorized: AuthorizedSubmission,
+        turn: &mut PlanningTurn,
+    ) -> Result<Acceptance, Error> {
         let &SubmitRequest { id, ref submission, .. } = &authorized.request;
         let unversioned = submission.request.unversioned_function().map(str::to_owned);
         let earlier = self.jobs_in(&authorized.real_dest);
         self.outlast_ending(&earlier).await;
         let earlier = &self.jobs_in(&authorized.real_dest);
-        let joined = match self.prepare(authorized, earlier).await {
+        let joined = match self.prepare(authorized, earlier, turn).await {
             Ok(Prepared::New(job)) => return self.record(*job).await.map(|()| Acceptance::Job(id)),
             Ok(Prepared::Joined(job)) => Ok(Acceptance::Job(job)),
             Ok(Prepared::Outdated) => Ok(Acceptance::Again),
@@ -208,8 +168,13 @@ impl Acceptor {
         &self,
         authorized: AuthorizedSubmission,
         earlier: &[JobId],
+        turn: &mut PlanningTurn,
     ) -> Result<Prepared, Error> {
-        let Some(planned) = self.plan(&authorized).await? else { return Ok(Prepared::Outdated) };
+        let Submission { dest, sink, .. } = &authorized.request.submission;
+        let look = FirstLook::at(&self.context, (!sink).then_some(dest)).map(Ok);
+        let (planned, look) = try_join!(self.plan(&authorized), look)?;
+        let Some(planned) = planned else { return Ok(Prepared::Outdated) };
+        turn.end_planning(&planned);
         let PlannedJob { plan, metadata, request_hash: hash, also_read } = planned;
         let has_untrusted_input = authorized.has_untrusted_input();
         let AuthorizedSubmission { request, received_at, real_dest, policy } = authorized;
@@ -259,7 +224,9 @@ impl Acceptor {
             // A user's DEST has its links resolved already, and is confined.
             let checked = if caller == Caller::Operator { &real_dest } else { &submission.dest };
             context.scope.host().check_shared(checked).await?;
-            context.scope.host().stores().check_writable(checked).await?;
+            if !look.findings().is_writable {
+                context.scope.host().stores().check_writable(checked).await?;
+            }
             results::check_folder_owner(&real_dest, account.as_ref()).await?;
             if mode != WriteMode::Resume && real_dest.as_path().is_some() {
                 dest.check_can_update().await?;
@@ -269,9 +236,11 @@ impl Acceptor {
                     results::close_if_anothers(context, &policy, job, dest).await?;
                 }
             }
-            self.prepare_groups_above(&submission).await?;
+            if !look.findings().is_in_no_group {
+                self.prepare_groups_above(&submission).await?;
+            }
             let (inode, claim) =
-                (admit_user().await?, self.claim(&dest, (hash, mode), &metadata, id).await?);
+                (admit_user().await?, self.claim(&dest, &look, (hash, mode), &metadata, id).await?);
             if account.is_some() && plan.physical.has_intermediates() {
                 dest.close_intermediates(claim).await?;
             }
@@ -318,11 +287,13 @@ impl Acceptor {
     async fn claim(
         &self,
         dest: &Destination,
+        look: &FirstLook,
         (hash, mode): (u128, WriteMode),
         metadata: &ResultMetadata,
         id: JobId,
     ) -> Result<Claim, Error> {
         let (format, lease) = (gridshift_formats::metadata_format(), &self.context.lease);
+        let dest = if look.findings().is_free { &dest.clone().seen_free() } else { dest };
         let confirm = || lease.confirm();
         let claim = match mode {
             WriteMode::Resume => dest.claim_if(hash, metadata, id.0, format, confirm).await?,

@@ -8,12 +8,14 @@ mod attachments;
 mod capacity_check;
 mod dedup;
 mod drain;
+mod first_look;
 mod inputs;
 mod keyed_mutex;
 mod open_job_limits;
 mod planning_queues;
 mod precompute;
 mod results;
+mod submission;
 mod submit;
 
 use std::{sync::Arc, time::Duration};
@@ -25,7 +27,7 @@ use gridshift_scheduler::{EndReason, FaultLog, UserShare};
 use gridshift_storage::Location;
 use tokio::time::timeout;
 
-use self::{accept::SubmitRequest, attachments::Attachments, submit::SubmissionPipeline};
+use self::{attachments::Attachments, submission::SubmitRequest, submit::SubmissionPipeline};
 use super::{
     context::CoordinatorContext,
     jobs::{JobDirectory, Planner},

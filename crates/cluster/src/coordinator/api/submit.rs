@@ -9,12 +9,13 @@ use gridshift_storage::{Location, WriteMode, panics};
 use tokio::time::Instant;
 
 use super::{
-    accept::{Acceptance, Acceptor, AuthorizedSubmission, SubmitRequest, load_policy},
+    accept::{Acceptance, Acceptor, load_policy},
     dedup::SubmissionDeduplicator,
     inputs,
     keyed_mutex::KeyedMutex,
     planning_queues::PlanningQueues,
     results,
+    submission::{AuthorizedSubmission, SubmitRequest},
 };
 use crate::{
     CallToken, Caller, Error, JobId, Permitted, Submission,
@@ -48,13 +49,13 @@ impl SubmissionPipeline {
     ) -> Self {
         Self {
             acceptor: Acceptor::new(context.clone(), directory.clone(), planner.clone()),
+            queues: PlanningQueues::new(planner.quota()),
             context,
             directory,
             planner,
             dedup: SubmissionDeduplicator::default(),
             dest_locks: KeyedMutex::new(),
             change_locks: KeyedMutex::new(),
-            queues: PlanningQueues::default(),
         }
     }
 
@@ -176,12 +177,12 @@ impl SubmissionPipeline {
         }
         let locations = [source.clone(), dest.clone()];
         let dest_lock = self.dest_locks.lock(&real_dest);
-        let _turn = self.queues.turn(&self.context, &caller, &locations, dest_lock).await?;
+        let mut turn = self.queues.turn(&self.context, &caller, &locations, dest_lock).await?;
         (submission.source, submission.dest) = (source, dest);
         let (user, needs) = (caller.user().map(str::to_owned), StoreNeeds::of(submission));
         let authorized = AuthorizedSubmission { request, received_at, real_dest, policy };
         // Boxed, so that a waiting submission does not hold this future's many kilobytes.
-        let accepting = Box::pin(self.acceptor.accept(authorized));
+        let accepting = Box::pin(self.acceptor.accept(authorized, &mut turn));
         let job = panics::as_error(accepting, || "accepting the job".into()).await;
         self.acceptor.release(id);
         if let Some(error) = job.as_ref().err().filter(|error| !error.is_refusal()) {

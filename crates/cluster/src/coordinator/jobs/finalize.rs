@@ -10,10 +10,13 @@ use std::{
     time::Duration,
 };
 
-use futures::FutureExt;
+use futures::{
+    FutureExt,
+    future::{OptionFuture, join},
+};
 use gridshift_events::Event;
 use gridshift_failure::{Failure, FailureKind};
-use gridshift_formats::ListingStep;
+use gridshift_formats::{GroupsAbove, ListingStep};
 use gridshift_scheduler::{CommittedOutput, EndReason, FenceResult, Job};
 use gridshift_storage::{Claim, Destination, Error as StoreError, Location, RecordBudget, panics};
 use parking_lot::Mutex;
@@ -40,6 +43,13 @@ const OUTAGE_PATIENCE: Duration = Duration::from_mins(1);
 
 /// Is given the output of each job that ends, just before clients learn of the end.
 pub(crate) type OutputObserver = Arc<dyn Fn(&CommittedOutput) + Send + Sync>;
+
+/// What is found in DEST during the final check of the source.
+struct LastLook {
+    lost_metadata: Option<EndReason>,
+    /// Whether no group above DEST has to list the result.
+    is_in_no_group: bool,
+}
 
 /// Ends jobs.
 pub(crate) struct Finalizer {
@@ -93,8 +103,14 @@ impl Finalizer {
         // A new snapshot, since the job's clock has run on.
         let Some(job) = self.snapshot(id) else { return };
         let mut reason = reason.after_fence(&fence, job.is_complete(&fence.manifests));
-        if reason.state == JobState::Committed && record.claim.is_some() {
-            reason = self.final_check.run(&job, &fence.manifests).await.err().unwrap_or(reason);
+        let mut last_look = None;
+        if let Some(claim) = record.claim.filter(|_| reason.state == JobState::Committed) {
+            // Only an update and a repository have something left to publish.
+            let is_whole = !claim.is_update() && !record.submission.dest.is_repository();
+            let look = OptionFuture::from(is_whole.then(|| Box::pin(self.last_look(&job))));
+            let checked;
+            (checked, last_look) = join(self.final_check.run(&job, &fence.manifests), look).await;
+            reason = checked.err().unwrap_or(reason);
         }
         if fence.error.is_none() && job.is_complete(&fence.manifests) {
             if reason.state == JobState::Committed && record.claim.is_some_and(Claim::is_update) {
@@ -103,15 +119,20 @@ impl Finalizer {
             }
             reason = Box::pin(self.publish(&job, reason)).await;
         }
+        let is_in_no_group = last_look.as_ref().is_some_and(|look| look.is_in_no_group);
         if reason.state == JobState::Committed && !record.submission.dest.is_repository() {
-            reason = self.lost_metadata(&job).await.unwrap_or(reason);
+            let lost = match last_look {
+                Some(look) => look.lost_metadata,
+                None => self.lost_metadata(&job).await,
+            };
+            reason = lost.unwrap_or(reason);
         }
         let is_complete = reason.state == JobState::Committed;
         let removal = if is_complete { self.remove_intermediates(&job).await } else { Ok(()) };
         let is_store_out =
             reason.failure.as_ref().is_some_and(|own| own.kind == FailureKind::StoreFailed);
         let mut listing = Ok(());
-        if fence.error.is_none() && !is_store_out {
+        if fence.error.is_none() && !is_store_out && !is_in_no_group {
             listing = self.change_listing(&job, ListingStep::List).await;
         }
         let may_be_more = fence.may_lack_manifests();
@@ -209,6 +230,14 @@ impl Finalizer {
         let needs = StoreAccess::in_dest(&claimed.dest, &Failure::from(error));
         let token_holder = claimed.dest.is_confined().then_some(claimed.user.as_str());
         self.context.hand_over_if_lacking(needs, token_holder, Some(id)).await;
+    }
+
+    /// Looks at the DEST of `job`, all of whose result is published.
+    async fn last_look(&self, job: &Job) -> LastLook {
+        let stores = self.context.scope.host().stores();
+        let groups = GroupsAbove::find(stores, &job.record().submission.dest);
+        let (lost_metadata, groups) = join(self.lost_metadata(job), groups).await;
+        LastLook { lost_metadata, is_in_no_group: groups.is_ok_and(|groups| groups.is_empty()) }
     }
 
     /// Why `job` fails if its result has lost metadata since that was written, as the job began. A
