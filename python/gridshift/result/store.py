@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import base64
+import contextlib
 import importlib.util
 import itertools
 import json
@@ -13,7 +14,8 @@ import time
 import uuid
 import warnings
 from collections import defaultdict
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
+from contextvars import ContextVar
 from dataclasses import dataclass
 from typing import Any
 
@@ -50,6 +52,8 @@ _CLAIM = "__gridshift/claim.json"
 _OPENING_RETRY_S = 15
 Stored = str | Store | Mapping[str, bytes]
 """A result's location, its store, or its objects by their keys."""
+_UNCHECKED: ContextVar[list[_Claim] | None] = ContextVar("unchecked_claims", default=None)
+"""Inside `_checking_once`, the claims under which something has been read."""
 
 
 def ask_about_source(*arguments: str, **options: Any) -> dict[str, Any]:
@@ -107,7 +111,8 @@ def opened_for(job: str, location: str, opening: Callable[[str | SnapshotStore],
 
 def _opened_once_for(job: str, location: str, opening: Callable[[str | SnapshotStore], Any]) -> Any:
     try:
-        return opening(pinned(location, job))
+        with _checking_once():
+            return opening(pinned(location, job))
     finally:
         # A result that is gone never comes back, so one look afterwards is enough.
         if not _Claim(StorePath(zarr_store(location)), claim_at(location)).has_run(job):
@@ -115,6 +120,19 @@ def _opened_once_for(job: str, location: str, opening: Callable[[str | SnapshotS
                 f"{location} was overwritten or removed after job {job} had written it\n"
                 "  gridshift.open reads what is there now."
             )
+
+
+@contextlib.contextmanager
+def _checking_once() -> Iterator[None]:
+    """Checks claims at the end, and not after each read. xarray makes many reads as it opens."""
+    claims: list[_Claim] = []
+    token = _UNCHECKED.set(claims)
+    try:
+        yield
+    finally:
+        _UNCHECKED.reset(token)
+        for claim in claims:
+            claim.check()
 
 
 def default_chunks() -> dict[str, Any] | None:
@@ -277,6 +295,10 @@ class _Claim:
 
     def check(self) -> None:
         """Raises if chunks that have just been read may belong to other metadata, or be absent."""
+        if (unchecked := _UNCHECKED.get()) is not None:
+            if not any(claim is self for claim in unchecked):
+                unchecked.append(self)
+            return
         if claim_of(self.root) != self.record:
             raise ResultReplaced(
                 f"{self.root} was overwritten or removed after it was opened\n  Open it again."
