@@ -7,6 +7,7 @@ use gridshift_runtime::{Buffer, Reservation, SubPool};
 use gridshift_storage::Destination;
 use tokio::sync::Semaphore;
 
+use super::staging::LatestWrites;
 use crate::{config::StreamMemory, context::AttemptContext};
 
 /// An owner streams at most this many tiles at once for each of its CPU permits, so that some
@@ -18,6 +19,7 @@ pub(crate) struct OwnerContext {
     /// The arrays of the result.
     pub(super) fields: Vec<TileArray>,
     pub(super) dest: Destination,
+    pub(super) latest_writes: LatestWrites,
     pub(super) memory: OwnerMemory,
     /// Whether tiles may be finished as streams. See [`StreamMemory::suits`].
     pub(super) streams_tiles: bool,
@@ -53,6 +55,7 @@ impl OwnerContext {
                 .host()
                 .destination(&attempt.dest)?
                 .copying_within(worker.copy_budget.clone()),
+            latest_writes: LatestWrites::default(),
             memory: OwnerMemory {
                 inbound: sub_pool(sizing.frame_reservation_bytes()),
                 finishing: sub_pool(sizing.owner.finishing_bytes)

@@ -88,7 +88,8 @@ async fn put(
     files: Vec<ResultFile>,
 ) -> gridshift_storage::Result<Vec<Staged>> {
     let index = context.sub_shuffle().index;
-    let writes = StagingWrites::begin(&context.scope, &context.dest, claim, index);
+    let writes =
+        StagingWrites::join(&context.latest_writes, &context.scope, &context.dest, claim, index);
     let stage = |file| {
         writes.add(move |dest| async move { dest.stage(claim, index, ownership, file).await })
     };

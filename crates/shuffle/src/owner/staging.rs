@@ -8,7 +8,12 @@ use std::convert::Infallible;
 use futures::stream;
 use gridshift_runtime::Scope;
 use gridshift_storage::{Claim, Destination, FilePart, Staged};
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
+
+/// The latest group of one owner's [`StagingWrites`].
+#[derive(Default)]
+pub(super) struct LatestWrites(Mutex<Option<mpsc::WeakSender<Infallible>>>);
 
 /// A group of writes to one slot. Once this is dropped and the last write has ended, the slot is
 /// checked once, and swept if it has been settled meanwhile.
@@ -31,6 +36,24 @@ impl<'a> StagingWrites<'a> {
             }
         });
         Self { scope, dest, claim, sub_shuffle: index, under_way }
+    }
+
+    /// Like [`Self::begin`], but it joins the `latest` group of this slot if that has not ended. One check of the
+    /// slot then serves all writes that overlap.
+    pub(super) fn join(
+        latest: &LatestWrites,
+        scope: &'a Scope,
+        dest: &'a Destination,
+        claim: Claim,
+        index: u64,
+    ) -> Self {
+        let mut latest = latest.0.lock();
+        if let Some(under_way) = latest.as_ref().and_then(mpsc::WeakSender::upgrade) {
+            return Self { scope, dest, claim, sub_shuffle: index, under_way };
+        }
+        let writes = Self::begin(scope, dest, claim, index);
+        *latest = Some(writes.under_way.downgrade());
+        writes
     }
 
     /// Stages the file of `key` from the parts that are sent to it. The write gives `None` if the
