@@ -168,6 +168,31 @@ def test_the_same_command_finishes_a_delete_that_was_killed(store, source, tmp_p
     assert_holds(copy_of(store, url, tmp_path), OLD)
 
 
+@pytest.mark.parametrize(
+    ("name", "then"),
+    [
+        ("out.zarr", OLD),
+        ("out.zarr", (*NEW, "--update")),
+        ("out.icechunk", (*NEW, "--overwrite")),
+        ("out.zarr", "an edit"),
+        ("out.icechunk", "an edit"),
+    ],
+    ids=["resume", "update", "overwrite", "edit", "edit of a repository"],
+)
+def test_the_tombstone_of_a_killed_deletion_spares_a_later_write(s3, source, name, then):
+    gridshift("run", source, url := f"{s3.bucket()}/{name}", *OLD, env=s3.env)
+    with Gate(s3, completion_of(r"/claim\.json")) as gate:
+        gate.kill_sender("delete", url)
+        if then == "an edit":
+            highest = f"gridshift.source('{source}').t2m.resample(time='MS').max().rename('top')"
+            edit = f"import gridshift; {highest}.to_zarr('{url}', mode='a')"
+            subprocess.run([sys.executable, "-c", edit], env=os.environ | s3.env, check=True)
+        else:
+            gridshift("run", source, url, *then, env=s3.env)
+        gate.replay()
+    assert gridshift("verify", url, env=s3.env)["complete"]
+
+
 COMPLETION = completion_of(r"/out(\.|%2E)zarr/t2m\w*/c/")
 
 

@@ -126,7 +126,6 @@ def test_a_killed_overwrite_leaves_the_old_result_or_the_new(s3, source):
 
 
 @pytest.mark.skipif(not shutil.which("strace"), reason="run `make strace` as root")
-@pytest.mark.xfail(reason="a rename has no condition", raises=KeyError)
 def test_an_attribute_that_is_set_just_before_its_document_is_replaced_stays(source, new_cluster):
     cluster, dest = new_cluster(1), source.with_name("out.zarr")
     cluster.run(source, dest, *MIN, "--isel=time=0:365")

@@ -74,7 +74,7 @@ impl EditCommand {
         }
         dest.shut_out_repeaters().await?;
         if Repository::of(&dest).is_some() {
-            dest.check_is_not_partly_deleted().await?;
+            dest.exclude_deletion().await?;
         }
         let answer = match (self.plan.map(read_patch).transpose()?, Repository::of(&dest)) {
             (None, Some(repository)) => json!(repository.edit_base().await?),

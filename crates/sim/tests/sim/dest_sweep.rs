@@ -57,8 +57,7 @@ fn a_killed_deletion_is_finished() {
 /// Expected failures. Once one is gone, take it out of `is_known_to_break` too.
 #[test]
 fn the_known_bugs_are_still_there() {
-    for start in ["first-run/zarr3/s3/other", "first-run/zarr3/s3/anew", "delete/icechunk/s3/other"]
-    {
+    for start in ["first-run/zarr3/s3/other", "first-run/zarr3/s3/anew"] {
         let mut cases = (1..=60).map(|request| format!("{start}/delay@{request}"));
         let is_broken = |text: String| {
             let case: Case = text.parse().expect("it is a case");

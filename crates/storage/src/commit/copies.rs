@@ -64,17 +64,18 @@ impl Destination {
             for _ in 0..MAX_REWRITES {
                 let Some((seen, _)) = self.client.describe(path).await? else { return Ok(()) };
                 let Some(old) = self.document(key).await? else { return Ok(()) };
-                let Some(new) = change(old.clone()).await? else { return Ok(()) };
-                if !self.client.is_file_system() {
-                    if self.client.put_if(path, &new, &replacing(&seen)).await? {
-                        return Ok(());
-                    }
-                } else if self.document(key).await? == Some(old) {
-                    let key = key.to_owned();
-                    let replace = move |root: std::io::Result<OpenRoot>| {
-                        root?.replace_keeping_access(&key, new.into())
-                    };
-                    return self.client.in_folder("write", replace).await.map(drop);
+                let Some(new) = change(old).await? else { return Ok(()) };
+                let (name, bytes) = (key.to_owned(), new.clone());
+                let e_tag = seen.e_tag.clone().unwrap_or_default();
+                let replace = move |root: std::io::Result<OpenRoot>| {
+                    root?.replace_keeping_access(&name, &e_tag, bytes.into())
+                };
+                let is_replaced = match self.client.in_folder("write", replace).await? {
+                    Some(is_replaced) => is_replaced,
+                    None => self.client.put_if(path, &new, &replacing(&seen)).await?,
+                };
+                if is_replaced {
+                    return Ok(());
                 }
             }
             Err(self.occupied("keeps being changed by others".into()))

@@ -114,7 +114,7 @@ impl Destination {
 
     /// Passes on the `outcome` of listing or aborting uploads. A job needs no permission for those
     /// where the server honours the condition of a completion.
-    async fn unless_revoking_is_needless(&self, outcome: Result<()>) -> Result<()> {
+    pub(super) async fn unless_revoking_is_needless(&self, outcome: Result<()>) -> Result<()> {
         let consequence = "two jobs could overwrite each other there\n  Allow \
                            s3:ListBucketMultipartUploads and s3:AbortMultipartUpload, with which a job \
                            can prevent that.";

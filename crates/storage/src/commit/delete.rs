@@ -34,6 +34,8 @@ use crate::{
     fs::{OpenRoot, PathHandle, Trash, if_found},
 };
 
+const OVERTAKEN: &str = "is not deleted: another command has begun to write there\n  The result is left as it is. Look at it before you run the same command again.";
+
 /// What [`Destination::delete`] has done.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Deletion {
@@ -142,8 +144,13 @@ impl Destination {
         // The tombstone is noted before any record is read that says what to delete.
         let tombstone = match claim {
             Some(live) if !live.is_deleted => {
+                let id = live.id;
                 self.write_tombstone(live).await?;
-                self.claim_record().await?.filter(|claim| claim.is_deleted)
+                let standing = self.claim_record().await?;
+                if standing.as_ref().is_some_and(|claim| claim.is_live(id)) {
+                    return Err(self.occupied(OVERTAKEN.into()));
+                }
+                standing.filter(|claim| claim.is_deleted)
             }
             claim => claim,
         };

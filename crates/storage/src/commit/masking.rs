@@ -20,7 +20,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     Claim, Destination, MetadataFormat, ResultFile, Staged,
-    client::{CONCURRENT_COMMIT_REQUESTS, each, listing::ListedChild},
+    client::{CONCURRENT_COMMIT_REQUESTS, DELETE_BATCH, each, listing::ListedChild},
     install::{Changes, Waiting},
     ownership::{Documents, Expected, Found, MARKER_BYTES, marker},
     publish::Replacing,
@@ -178,7 +178,13 @@ impl Destination {
         let markers = self.client.list(folder, keys.len() as u64, as_marker).await?;
         let (markers, old) = (Vec::from_iter(&markers), Replacing::Outdated(replaced));
         self.move_into_place(revision, folder, &markers, old, CONCURRENT_COMMIT_REQUESTS).await?;
-        // Another installer's marker may still be on its way to a server that ignores its condition.
+        // Another installer's marker may still be on its way: to an exchange, or to a server that ignores its
+        // condition.
+        if self.client.is_file_system() {
+            let links =
+                self.client.first_keys(folder, DELETE_BATCH, layout::is_exchange_link).await?;
+            return if links.is_empty() { Ok(()) } else { self.client.remove(folder, links).await };
+        }
         self.revoke_uploads(revision.claim).await
     }
 

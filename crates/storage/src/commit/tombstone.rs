@@ -1,7 +1,16 @@
 //! Turning a claim into a tombstone, and never a later claim that has taken its place.
+//!
+//! In a bucket the tombstone of a killed deletion may arrive at any time. A job or an edit keeps the claim, so
+//! it must make that write fail before it confirms anything (journal 4150).
+//!
+//! ```text
+//!   a deleter   reads the claim ► records its intent ► replaces that version of the claim by a tombstone
+//!   a writer    looks for an intent ► if there is one, gives the claim a new version
+//! ```
 
 use std::{io::Read, os::unix::fs::MetadataExt};
 
+use bytes::Bytes;
 use object_store::PutMode;
 
 use super::{
@@ -24,13 +33,17 @@ use crate::{
 const TOMBSTONE_ATTEMPTS: usize = 8;
 
 impl Destination {
-    /// Afterwards `claim` is not live. DEST may have no claim by then, or another.
+    /// Afterwards `claim` is not live, unless a writer has [revoked](Self::revoke_tombstones) the tombstone.
+    /// DEST may have no claim by then, or another.
     pub(super) async fn write_tombstone(&self, claim: ClaimRecord) -> Result<()> {
         let id = claim.id;
         // Releases that know no tombstone take this one for the claim of another request.
-        let tombstone = ClaimRecord { is_deleted: true, request_hash: 0, ..claim };
+        let tombstone = ClaimRecord { is_deleted: true, request_hash: 0, ..claim.clone() };
         if !self.client.is_file_system() {
-            return with_new_uploads(|| self.upload_tombstone(tombstone.clone())).await;
+            if !claim.is_guest {
+                self.client.write(&layout::deletion_intent(id), Bytes::new()).await?;
+            }
+            return Box::pin(self.replace_claim(&claim, tombstone)).await;
         }
         let tombstone = envelope::encode(&tombstone);
         // It is staged while the claim is live, so whoever deletes the result removes it from there.
@@ -59,34 +72,65 @@ impl Destination {
         Err(self.occupied("was not deleted: jobs keep running there\n  Try again later.".into()))
     }
 
-    /// The tombstone of a bucket replaces only the version of the claim that was read. Some S3 servers
-    /// ignore that condition, so there it comes by an upload, which the claim's removal revokes.
-    async fn upload_tombstone(&self, mut record: ClaimRecord) -> Result<()> {
-        let (client, key, id) = (&self.client, layout::claim(), record.id);
+    /// Makes sure that no tombstone which has been sent for the claim `id` can still arrive.
+    pub(super) async fn revoke_tombstones(&self, id: u64) -> Result<()> {
+        if self.client.is_file_system()
+            || self.client.len(&layout::deletion_intent(id)).await?.is_none()
+        {
+            return Ok(());
+        }
+        match self.claim_record().await?.filter(|claim| claim.is_live(id)) {
+            Some(claim) => Box::pin(self.replace_claim(&claim, claim.clone())).await,
+            None => Ok(()),
+        }
+    }
+
+    /// In a bucket, replaces the `live` claim by `record` with a new nonce, unless another process is first.
+    async fn replace_claim(&self, live: &ClaimRecord, record: ClaimRecord) -> Result<()> {
+        with_new_uploads(|| self.swap_claim(live, record.clone())).await?;
+        // Some S3 servers ignore the condition of a completion, so the loser's upload is aborted too.
+        let (client, key) = (&self.client, layout::claim());
+        let abort_rivals = async {
+            let rivals = client.open_uploads(&key).await?;
+            if rivals.is_empty() || self.claim_id().await? != Some(live.id) {
+                return Ok(());
+            }
+            client.abort(&key, &rivals).await
+        };
+        if !client.records_uploads() {
+            return Ok(());
+        }
+        self.unless_revoking_is_needless(abort_rivals.await).await
+    }
+
+    /// A compare-and-swap of the claim. On S3 `record` comes by an upload, which can be revoked.
+    async fn swap_claim(&self, live: &ClaimRecord, mut record: ClaimRecord) -> Result<()> {
+        let (client, key) = (&self.client, layout::claim());
+        let is_unchanged = |now: ClaimRecord| now.is_live(live.id) && now.nonce == live.nonce;
         for _ in 0..TOMBSTONE_ATTEMPTS {
             record.nonce = Some(rand::random());
-            let tombstone = envelope::encode(&record);
+            let bytes = envelope::encode(&record);
             let Some((seen, _)) = client.describe(&key).await? else { return Ok(()) };
             let (mode, mut upload) = (replacing(&seen), None);
             if client.upload_kind() == UploadKind::Multipart {
-                let Some(opened) = client.open_upload(&key, tombstone.clone()).await? else {
+                let Some(opened) = client.open_upload(&key, bytes.clone()).await? else {
                     continue;
                 };
                 upload = Some(opened);
             }
-            if !self.is_live(id).await? {
+            if !self.claim_record().await?.is_some_and(is_unchanged) {
                 client.give_up(&upload).await;
                 return Ok(());
             }
             let is_written = match &upload {
                 Some(upload) => client.complete(&key, upload, &mode, 0).await?.is_some(),
-                None => client.put_if(&key, &tombstone, &mode).await?,
+                None => client.put_if(&key, &bytes, &mode).await?,
             };
             if is_written {
                 return Ok(());
             }
         }
-        Err(self.occupied("was not deleted: its claim keeps changing\n  Try again later.".into()))
+        Err(self.occupied("was not changed: its claim keeps changing\n  Try again later.".into()))
     }
 
     /// The tombstone of a full volume: the claim's file gets a hole of one byte at its end, which

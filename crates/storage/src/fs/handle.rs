@@ -406,6 +406,18 @@ impl UnfinishedFile {
         self.target.sync_name()
     }
 
+    /// Like [`Self::finish`], but fails unless the target [is unchanged](PathHandle::exchange_if_unchanged).
+    pub(super) fn finish_if_unchanged(&self, e_tag: &str) -> io::Result<()> {
+        self.file.sync_all()?;
+        let name = self.name.lock().clone().ok_or(ErrorKind::NotFound)?.into();
+        let own = PathHandle { folder: self.target.folder.try_clone()?, name };
+        if own.exchange_if_unchanged(&self.target, e_tag)? {
+            self.discard()
+        } else {
+            self.finish(true)
+        }
+    }
+
     pub(super) fn discard(&self) -> io::Result<()> {
         let Some(name) = self.name.lock().take() else { return Ok(()) };
         Ok(fs::unlinkat(&self.target.folder, name, AtFlags::empty())?)

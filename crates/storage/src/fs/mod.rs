@@ -13,6 +13,7 @@ pub mod acl;
 mod claimed;
 mod confined;
 mod direct;
+mod exchange;
 mod handle;
 pub(crate) mod links;
 mod local;
@@ -43,6 +44,7 @@ use rustix::{
 pub(crate) use self::{
     claimed::ClaimedFolder,
     confined::{ConfinedFolder, Names},
+    exchange::IfUnchanged,
     handle::{Links, PathHandle},
     local::{CONCURRENT_DELETES, LocalFolder},
     root::{OpenRoot, UnlessExists},

@@ -186,8 +186,13 @@ impl OpenRoot {
         unfinished.finish(true)
     }
 
-    /// Like [`Self::replace`], but the file keeps its group, mode and ACL.
-    pub fn replace_keeping_access(&self, key: &str, bytes: Vec<u8>) -> io::Result<()> {
+    /// Like [`Self::replace`], but the file keeps its group, mode and ACL. False if it no longer has the `e_tag`.
+    pub fn replace_keeping_access(
+        &self,
+        key: &str,
+        e_tag: &str,
+        bytes: Vec<u8>,
+    ) -> io::Result<bool> {
         use std::os::unix::fs::{MetadataExt, fchown};
 
         use rustix::fs::{XattrFlags, fgetxattr, fsetxattr};
@@ -207,7 +212,10 @@ impl OpenRoot {
             fsetxattr(&unfinished.file, ACL, &acl[..len], XattrFlags::empty())?;
         }
         unfinished.write_at(0, &bytes.into())?;
-        unfinished.finish(true)
+        match unfinished.finish_if_unchanged(e_tag) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(false),
+            finished => finished.map(|()| true),
+        }
     }
 
     /// Durably moves the folder `from` to `to`, or `exchanges` the two. False if the file system cannot do that.
@@ -233,6 +241,11 @@ impl OpenRoot {
             match self.links {
                 Links::Follow => source.is_folder().map(drop)?,
                 Links::Refuse => source.open().map(drop)?,
+            }
+            if let Some(condition) = options.extensions.get()
+                && self.move_if_unchanged(&source, to, condition)?
+            {
+                return Ok(());
             }
             match self.prepare(to).and_then(|target| source.move_to(&target, replace)) {
                 Err(error) if error.kind() == ErrorKind::NotFound => {}

@@ -30,7 +30,7 @@ pub(super) async fn edit(
     // Each of the two calls of `gridshift edit` begins in this way.
     let start = async || {
         dest.shut_out_repeaters().await?;
-        if repository.is_some() { dest.check_is_not_partly_deleted().await } else { Ok(()) }
+        if repository.is_some() { dest.exclude_deletion().await } else { Ok(()) }
     };
     for _ in 0..MAX_ATTEMPTS {
         start().await?;

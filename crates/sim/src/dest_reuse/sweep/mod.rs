@@ -126,11 +126,7 @@ impl Case {
         let is_false_alarm = layout == Layout::Icechunk
             && matches!(bucket, BucketKind::S3 | BucketKind::S3ByName)
             && says(Promise::HonestSuccess, "damaged: __gridshift/outline/");
-        // The first write of a killed deletion has arrived after an overwrite, which keeps a repository's identity.
-        let is_deleted_late = (operation, layout) == (Operation::Delete, Layout::Icechunk)
-            && self.sequel == Sequel::Other
-            && says(Promise::HonestSuccess, "PartlyDeleted");
-        is_update_refused || is_run_refused || is_false_alarm || is_deleted_late
+        is_update_refused || is_run_refused || is_false_alarm
     }
 }
 

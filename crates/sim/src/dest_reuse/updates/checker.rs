@@ -83,14 +83,17 @@ impl RevisionChecker {
         let record = bytes.map(|bytes| record_of(bytes)).unwrap_or_default();
         self.is_claimed = bytes.is_some();
         let claim = record["id"].as_u64().zip(record["request_hash"].as_u64());
-        self.live =
-            claim.filter(|_| record["is_deleted"] != true).map(|(id, request)| LiveResult {
+        let earlier = self.live.take();
+        self.live = claim.filter(|_| record["is_deleted"] != true).map(|(id, request)| {
+            // A claim gets a new version after a killed deletion, and its result stays.
+            earlier.filter(|earlier| earlier.id == id).unwrap_or(LiveResult {
                 id,
                 archives: [(0, Archive(request))].into(),
                 current: 0,
                 incoming: None,
                 has_been_whole: false,
-            });
+            })
+        });
     }
 
     fn observe_record(&mut self, name: &str, bytes: &[u8]) -> Result<(), String> {

@@ -56,7 +56,7 @@ pub(crate) struct Move {
     pub to: Path,
     pub len: u64,
     pub checksum: u64,
-    /// What it may replace. A file system takes [`PutMode::Update`] for [`PutMode::Overwrite`].
+    /// What it may replace.
     pub mode: PutMode,
     /// On S3, the checksum of the file that it replaces, whose `ETag` the same bytes would have again.
     pub replaced: Option<u64>,
@@ -118,7 +118,8 @@ impl DestClient {
         check: impl Fn() -> F,
     ) -> Result<(Vec<bool>, Option<Path>)> {
         if self.is_file_system() {
-            return Ok((each(moves, concurrency, |file| self.rename(file)).await?, None));
+            let renames = each(moves, concurrency, |file| self.rename(file, publisher));
+            return Ok((renames.await?, None));
         }
         let (mut placed, mut spent_record) = (vec![false; moves.len()], None);
         let indices: Vec<_> = (0..moves.len()).collect();
@@ -153,12 +154,19 @@ impl DestClient {
         Ok((placed, spent_record))
     }
 
-    async fn rename(&self, Move { from, to, len, mode, .. }: &Move) -> Result<bool> {
+    async fn rename(&self, file: &Move, publisher: Option<Publisher>) -> Result<bool> {
+        let (Move { from, to, len, mode, .. }, mut extensions) = (file, self.extensions.clone());
+        if let (PutMode::Update(version), Some(Publisher { revision, .. })) = (mode, publisher)
+            && let Some(e_tag) = version.e_tag.clone()
+        {
+            let link = crate::commit::records::layout::exchange_link(revision, rand::random());
+            extensions.insert(crate::fs::IfUnchanged { e_tag, link: link.into() });
+        }
         let target_mode = match mode {
             PutMode::Create => RenameTargetMode::Create,
             PutMode::Overwrite | PutMode::Update(_) => RenameTargetMode::Overwrite,
         };
-        let options = || RenameOptions { target_mode, extensions: self.extensions.clone() };
+        let options = || RenameOptions { target_mode, extensions: extensions.clone() };
         let rename = || async { if_applied(self.store.rename_opts(from, to, options()).await) };
         Ok(self.retry("publish", to, *len, rename).await?.is_some())
     }

@@ -86,9 +86,15 @@ impl Destination {
         self.with_edit_lock(Box::pin(look)).await.map_err(|error| self.for_editors(error))
     }
 
-    /// Refuses a DEST whose deletion has begun, and will take any edit with it (journal 3449).
-    pub async fn check_is_not_partly_deleted(&self) -> Result<()> {
-        match self.claim_record().await {
+    /// Refuses a DEST whose deletion has begun, and will take any edit with it (journal 3449). Stops a killed
+    /// deletion that has not begun.
+    pub async fn exclude_deletion(&self) -> Result<()> {
+        let mut claim = self.claim_record().await;
+        if let Ok(Some(record)) = &claim {
+            self.revoke_tombstones(record.id).await?;
+            claim = self.claim_record().await;
+        }
+        match claim {
             Ok(Some(record)) if record.is_deleted => {
                 Err(Error::PartlyDeleted { dest: self.location().clone() })
             }

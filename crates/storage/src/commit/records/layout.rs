@@ -26,6 +26,7 @@
 //!                revisions/0.next           the revision that has been committed in the place of revision 0
 //!                revisions/2.published      all files of revision 2 are at their keys
 //!                revisions/2.refused        revision 2 is complete, and would lose values
+//!                delete                     in a bucket, a tombstone may be on its way
 //!                kept/NUMBER                changed files that the result's deletion has kept
 //! __gridshift/new-ID/WRITER.KEY.0           in a bucket, an overwrite's file on its way to its key
 //! __gridshift/guard/BATCH                   in a bucket, keys at which a stalled write may still arrive
@@ -163,6 +164,10 @@ pub(crate) fn id_of_home(folder: &Path) -> Option<u64> {
     u64::from_str_radix(folder.filename()?, 16).ok().filter(|&id| home(id) == *folder)
 }
 
+pub(crate) fn deletion_intent(id: u64) -> Path {
+    home(id).join("delete")
+}
+
 pub(crate) fn kept(id: u64) -> Path {
     home(id).join("kept")
 }
@@ -237,6 +242,15 @@ pub(crate) fn withheld(revision: Revision) -> Path {
 
 pub(crate) fn metadata_staging(revision: Revision) -> Path {
     revision.folder().join("outline")
+}
+
+/// The [second name](crate::fs::IfUnchanged::link) of a file of `revision`, while it replaces another.
+pub(crate) fn exchange_link(revision: Revision, number: u64) -> Path {
+    metadata_staging(revision).join(format!("{number:016x}.copy"))
+}
+
+pub(crate) fn is_exchange_link(key: &Path) -> bool {
+    key.extension() == Some("copy")
 }
 
 pub(crate) fn generations(id: u64) -> Path {
