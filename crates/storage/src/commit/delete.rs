@@ -1,7 +1,7 @@
 //! Deleting a result, and nothing else that lies in its folder (journal 170).
 //!
 //! ```text
-//!   the claim becomes a tombstone ► staging ► documents ► coordinates ► chunks ► records ► the claim
+//!   the claim becomes a tombstone ► staging ► documents ► coordinates and chunks ► records ► the claim
 //! ```
 //!
 //! The tombstone fences off every job. The documents go before the chunks, so no Zarr reader opens a
@@ -9,14 +9,12 @@
 //! what a killed process began.
 //!
 //! The next result uses the same keys, and a deleter may be paused for any time. So it first gets a
-//! right to remove files that ends with the result, and only then checks the claim: a [`Trash`], or in a
+//! right to remove files that ends with the result, and only then checks the claim: a [trash](crate::fs::Trash), or in a
 //! bucket [each object's version](super::removal).
 
-use std::{
-    collections::BTreeSet,
-    sync::{Arc, atomic::AtomicBool},
-};
+use std::collections::BTreeSet;
 
+use futures::join;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 
@@ -24,14 +22,14 @@ use super::{
     BOOKKEEPING, Destination, MetadataFormat,
     claim::ClaimRecord,
     client::DELETE_BATCH,
-    deleter::{DeleteOptions, Deleter, REPLACED, Right},
+    deleter::{DeleteOptions, Deleter, REPLACED},
     ownership::{Documents, Expected, Found},
     records::layout::{self, Revision},
-    removal::Deletes,
+    removal::Remover,
 };
 use crate::{
     Error, Result,
-    fs::{OpenRoot, PathHandle, Trash, if_found},
+    fs::{PathHandle, if_found},
 };
 
 const OVERTAKEN: &str = "is not deleted: another command has begun to write there\n  The result is left as it is. Look at it before you run the same command again.";
@@ -135,11 +133,15 @@ impl Destination {
         let id = claim.as_ref().map(|claim| claim.id);
         let is_guest = claim.as_ref().is_some_and(|claim| claim.is_guest);
         if let Some(id) = id.filter(|_| !is_guest) {
-            self.check_is_not_renamed().await?;
-            if !options.is_forced {
-                self.check_can_revoke_uploads().await?;
-            }
-            Box::pin(self.check_documents_can_go(id, options)).await?;
+            let can_revoke = async {
+                if options.is_forced { Ok(()) } else { self.check_can_revoke_uploads().await }
+            };
+            let checks = join!(
+                self.check_is_not_renamed(),
+                can_revoke,
+                Box::pin(self.check_documents_can_go(id, options))
+            );
+            checks.0.and(checks.1).and(checks.2)?;
         }
         // The tombstone is noted before any record is read that says what to delete.
         let tombstone = match claim {
@@ -172,31 +174,19 @@ impl Destination {
             Err(Error::Occupied { .. }) if options.is_forced => BTreeSet::new(),
             guarded => guarded?,
         };
-        let (deleter, has_failed) = (
-            |right| Deleter { dest: self, right, id, nonce, is_guest, guarded, options },
-            AtomicBool::new(id.is_some() && !is_guest && self.may_repeat_deletes()),
-        );
-        if !self.client.is_file_system() {
-            let by_version = deleter(Right::Bucket(Deletes::ByVersion));
-            if id.is_none() && by_version.list(&layout::bookkeeping()).await?.is_empty() {
-                return Ok(());
-            }
-            if self.deletes_by_version().await? {
-                return Box::pin(by_version.run()).await;
-            }
-            let by_name = deleter(Right::Bucket(Deletes::ByName(&has_failed)));
-            return self.delete_by_name(&has_failed, Box::pin(by_name.run())).await;
+        if id.is_none()
+            && !self.client.is_file_system()
+            && options.due_records(self, id, &layout::bookkeeping()).await?.is_empty()
+        {
+            return Ok(());
         }
         let spare = id.map(|id| layout::generations(id).to_string());
-        let create = move |root: std::io::Result<OpenRoot>| {
-            if_found(root.and_then(|root| Trash::create(root.refusing_links(), spare.as_deref())))
-        };
-        let trash = self.client.in_folder("delete", create).await?.flatten().map(Arc::new);
-        let Some(trash) = trash else { return Ok(()) };
-        let outcome = Box::pin(deleter(Right::Trash(&trash)).run()).await;
-        let is_done = outcome.is_ok();
-        let release = move || trash.release(is_done);
-        outcome.and(self.client.blocking("delete", &layout::bookkeeping(), release).await)
+        let may_repeat = id.is_some() && !is_guest && self.may_repeat_deletes();
+        let Some(remover) = Remover::begin(self, spare, may_repeat).await? else { return Ok(()) };
+        let deleter =
+            Deleter { dest: self, remover: &remover, id, nonce, is_guest, guarded, options };
+        let outcome = Box::pin(deleter.run()).await;
+        remover.end(outcome, true).await
     }
 
     /// Refuses to delete chunks from under a document that would stay, since readers would then take
@@ -213,11 +203,10 @@ impl Destination {
         let documents: Vec<_> =
             contents.iter().map(|own| Documents::new(own, options.format)).collect();
         let mut targets = Vec::new();
-        for (key, expected) in documents.iter().flat_map(Documents::all) {
-            if matches!(expected, Expected::Document { .. }) {
-                targets.push((self.final_key(key)?, expected));
-            }
+        for own in &documents {
+            targets.extend(own.targets(self)?);
         }
+        targets.retain(|(_, expected)| matches!(expected, Expected::Document { .. }));
         let Err(error) = self.check_is_unaltered(&targets).await else { return Ok(()) };
         let has_chunks = !self.manifest_keys(visible[0], 1).await?.is_empty()
             || self.successor(visible[0]).await?.is_some();

@@ -1,13 +1,13 @@
 //! The steps of a [deletion](super::delete), once it has the right to remove files.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::collections::BTreeSet;
 
 use object_store::path::Path;
 
 use super::{
     BOOKKEEPING, Destination, MetadataFormat,
     claim::MAX_CLAIM_BYTES,
-    client::DELETE_BATCH,
+    client::{DELETE_BATCH, each},
     guard::markers_at,
     is_bookkeeping,
     ownership::{Documents, Expected, Target},
@@ -16,15 +16,19 @@ use super::{
         envelope,
         layout::{self, Revision},
     },
-    removal::Deletes,
+    removal::Remover,
     replace::is_incoming,
     repository,
+    transaction::diff::{LAST_STAGE, removal_stage},
 };
 use crate::{
     Error, Result,
     error::is_full,
     fs::{MAX_KEY_DEPTH, Trash, if_found},
 };
+
+/// How many folders of staged files are emptied at once.
+const CONCURRENT_FOLDERS: usize = 4;
 
 pub(super) const REPLACED: &str = "was deleted, and holds a new result by now\n  That result is left as it is. Look at it before you run the same command again.";
 
@@ -58,6 +62,34 @@ impl<'a> DeleteOptions<'a> {
             kept: &[],
         }
     }
+
+    /// One batch of the protocol's own files under `folder`, without pending records, guards and their
+    /// receipts, the claim `id`'s records of kept files, and those whose names the next result uses too.
+    pub async fn due_records(
+        self,
+        dest: &Destination,
+        id: Option<u64>,
+        folder: &Path,
+    ) -> Result<Vec<Path>> {
+        let (client, kept) =
+            (&dest.client, [layout::claim(), layout::marker(), layout::pending_records()]);
+        let of_kept_files = id.filter(|_| !self.is_forced).map(layout::kept);
+        let guards = (!self.is_forced).then(layout::guards);
+        let kept = kept.iter().chain(&of_kept_files).chain(&guards);
+        let kept: Vec<_> = kept.chain(self.spared).collect();
+        let spares_incoming = self.spares_incoming && !is_incoming(folder);
+        let is_due = |key: &Path| {
+            is_bookkeeping(key.as_ref().as_ref())
+                && !(spares_incoming && is_incoming(key))
+                && !kept.iter().any(|kept| key.prefix_matches(kept))
+        };
+        let is_receipt = |key: &Path| key.prefix_matches(&layout::receipts());
+        let keys = client.first_keys(folder, DELETE_BATCH, is_due).await?;
+        if guards.is_none() || !keys.iter().any(is_receipt) || !dest.has_guards().await? {
+            return Ok(keys);
+        }
+        client.first_keys(folder, DELETE_BATCH, |key| is_due(key) && !is_receipt(key)).await
+    }
 }
 
 impl Destination {
@@ -73,25 +105,10 @@ impl Destination {
     }
 }
 
-/// What keeps the requests of a deletion from the next result.
-#[derive(Clone, Copy)]
-pub(super) enum Right<'a> {
-    /// On a file system.
-    Trash(&'a Arc<Trash>),
-    Bucket(Deletes<'a>),
-}
-
-/// What a folder of bookkeeping holds.
-#[derive(Clone, Copy)]
-enum Records {
-    Manifests { is_newest: bool },
-    Other,
-}
-
 /// A deletion that has its right to remove files.
 pub(super) struct Deleter<'a> {
     pub dest: &'a Destination,
-    pub right: Right<'a>,
+    pub remover: &'a Remover<'a>,
     /// The claim that is deleted, if there is one.
     pub id: Option<u64>,
     /// The [nonce](ClaimRecord::nonce) of the tombstone under which this deletion began.
@@ -107,11 +124,12 @@ impl Deleter<'_> {
     pub async fn run(&self) -> Result<()> {
         if let Some(id) = self.id {
             let history = self.dest.history(id).await?;
-            self.delete_bookkeeping(&layout::incoming(id)).await?;
+            let mut staging = vec![layout::incoming(id)];
             for &revision in [Revision::first(id)].iter().chain(&history.recorded) {
-                self.delete_bookkeeping(&layout::metadata_staging(revision)).await?;
-                self.delete_bookkeeping(&layout::staging(revision)).await?;
+                staging.extend([layout::metadata_staging(revision), layout::staging(revision)]);
             }
+            each(&staging, CONCURRENT_FOLDERS, |folder| Box::pin(self.delete_bookkeeping(folder)))
+                .await?;
             if self.dest.repository().is_some() && !self.is_guest {
                 Box::pin(self.delete_repository()).await?;
             }
@@ -122,13 +140,16 @@ impl Deleter<'_> {
             self.tidy(layout::intermediates(id).as_ref()).await.ok();
         }
         self.remove(self.options.kept, true).await?;
+        let has_result = self.id.is_some() && !self.is_guest;
         // In another program's store an absent chunk is sound, and a marker is not.
-        if self.id.is_some() && !self.is_guest || self.options.is_forced {
+        if has_result || self.options.is_forced {
             self.remove(&markers_at(self.guarded), false).await?;
         }
-        self.delete_targets(vec![(layout::marker(), Expected::Anything)], true).await?;
+        if !has_result {
+            self.delete_targets(vec![(layout::marker(), Expected::Anything)], true).await?;
+        }
         self.delete_bookkeeping(&layout::bookkeeping()).await?;
-        let had_files = self.id.is_some() && !self.is_guest || !self.options.kept.is_empty();
+        let had_files = has_result || !self.options.kept.is_empty();
         self.tidy(if had_files { "" } else { BOOKKEEPING }).await?;
         self.delete_targets(
             self.id.iter().map(|_| (layout::claim(), Expected::Anything)).collect(),
@@ -141,10 +162,9 @@ impl Deleter<'_> {
     /// snapshot that has lost files. The other names are never used again.
     async fn delete_repository(&self) -> Result<()> {
         self.delete_bookkeeping(&super::heads::staged_heads()).await?;
-        let reused = repository::REUSED_KEYS.map(|key| vec![(key.into(), Expected::Anything)]);
-        for target in reused {
-            self.delete_targets(target, true).await?;
-        }
+        let [head, rest @ ..] = repository::REUSED_KEYS.map(|key| (key.into(), Expected::Anything));
+        self.delete_targets(vec![head], true).await?;
+        self.delete_targets(rest.into(), true).await?;
         for folder in repository::FOLDERS.map(Path::from) {
             let mut previous = Vec::new();
             loop {
@@ -157,116 +177,101 @@ impl Deleter<'_> {
                 previous = keys;
             }
         }
-        let Right::Trash(trash) = self.right else { return Ok(()) };
-        if !self.check_claim().await? {
+        if !self.dest.client.is_file_system() || !self.check_claim().await? {
             return Ok(());
         }
-        let trash = Arc::clone(trash);
-        let sweep = move || {
+        let sweep = |trash: &Trash| {
             repository::FOLDERS.into_iter().chain([""]).try_for_each(|folder| {
                 if_found(trash.remove_temporaries(folder, repository::is_repository_key)).map(drop)
             })
         };
-        self.dest.client.blocking("delete", &Path::default(), sweep).await
+        self.remover.in_trash(sweep).await.map(drop)
     }
 
     /// On a file system, removes the empty folders below `top`.
     async fn tidy(&self, top: &str) -> Result<()> {
-        let Right::Trash(trash) = self.right else { return Ok(()) };
-        self.check_claim().await?;
-        let (trash, top) = (Arc::clone(trash), top.to_owned());
-        let tidy = move || if_found(trash.tidy(&top, MAX_KEY_DEPTH + 1));
-        self.dest.client.blocking("delete", &Path::default(), tidy).await.map(drop)
+        if self.dest.client.is_file_system() {
+            self.check_claim().await?;
+        }
+        let top = top.to_owned();
+        self.remover
+            .in_trash(move |trash| if_found(trash.tidy(&top, MAX_KEY_DEPTH + 1)))
+            .await
+            .map(drop)
     }
 
-    /// Deletes what the `visible` revisions have published, and their manifests. The older goes first, since
-    /// an update may still be replacing its files.
+    /// Deletes what the `visible` revisions have published, and their manifests. In each stage the older goes
+    /// first, since an update may still be replacing its files.
     async fn delete_files(&self, visible: &[Revision]) -> Result<()> {
-        let mut contents = Vec::new();
-        for &revision in visible {
-            let recorded = self.dest.contents_to_delete(revision, self.options).await?;
-            contents.push((recorded.unwrap_or_default(), Some(&revision) == visible.last()));
+        let contents =
+            each(visible, 2, |&revision| self.dest.contents_to_delete(revision, self.options));
+        let contents: Vec<_> = contents.await?.into_iter().map(Option::unwrap_or_default).collect();
+        let documents: Vec<_> =
+            contents.iter().map(|own| Documents::new(own, self.options.format)).collect();
+        let mut left = Vec::new();
+        for own in &documents {
+            left.push(own.targets(self.dest)?);
         }
-        // Without the root's document, no reader opens a group that has lost some of its arrays.
-        let step_of = |key: &str, expected: Expected<'_>| match expected {
-            Expected::File { .. } => 2,
-            _ => u8::from(key.contains('/')),
-        };
-        for step in 0..3 {
-            for (recorded, is_newest) in &contents {
-                let documents = Documents::new(recorded, self.options.format);
-                let mut targets = Vec::new();
-                for (key, expected) in documents.all() {
-                    if step_of(key, expected) == step {
-                        targets.push((self.dest.final_key(key)?, expected));
-                    }
-                }
-                self.delete_targets(targets, *is_newest).await?;
+        let newest = visible.len() - 1;
+        left[newest].push((layout::marker(), Expected::Anything));
+        let stages: BTreeSet<_> = left.iter().flatten().map(removal_stage).collect();
+        for &stage in stages.range(..LAST_STAGE) {
+            for (at, targets) in left.iter_mut().enumerate() {
+                let due = targets.extract_if(.., |target| removal_stage(target) == stage).collect();
+                self.delete_targets(due, at == newest).await?;
             }
         }
-        for (&revision, &(_, is_newest)) in visible.iter().zip(&contents) {
-            self.delete_records(&layout::slots(revision), Records::Manifests { is_newest }).await?;
+        for (at, files) in left.into_iter().enumerate() {
+            Box::pin(self.delete_chunks(visible[at], files, at == newest)).await?;
         }
         Ok(())
     }
 
-    /// Deletes the protocol's own files under `folder`.
-    async fn delete_bookkeeping(&self, folder: &Path) -> Result<()> {
-        self.delete_records(folder, Records::Other).await
-    }
-
-    /// Deletes the `records` under `folder`. If they are manifests, the files that they name are
-    /// deleted first.
-    async fn delete_records(&self, folder: &Path, records: Records) -> Result<()> {
-        let mut previous = Vec::new();
+    /// Deletes `files` and the chunks of `revision`, in full batches. A manifest goes after its chunks.
+    async fn delete_chunks(
+        &self,
+        revision: Revision,
+        mut files: Vec<Target<'_>>,
+        is_newest: bool,
+    ) -> Result<()> {
+        let (folder, mut previous) = (layout::slots(revision), Vec::new());
         loop {
-            let keys = self.list(folder).await?;
-            // S3 lists a key that ends in a slash without it, so deleting it has no effect.
-            if keys.is_empty() || keys == previous {
-                return Ok(());
-            }
-            if let Records::Manifests { is_newest } = records {
-                for slot in &keys {
-                    let chunks = self.dest.files_of(slot, self.options.max_record_bytes).await?;
-                    self.delete_targets(chunks, is_newest).await?;
+            let slots = self.next_records(&folder, &previous).await?;
+            for slot in &slots {
+                files.extend(self.dest.files_of(slot, self.options.max_record_bytes).await?);
+                if files.len() >= DELETE_BATCH {
+                    self.delete_targets(std::mem::take(&mut files), is_newest).await?;
                 }
             }
+            self.delete_targets(std::mem::take(&mut files), is_newest).await?;
+            if slots.is_empty() {
+                return Ok(());
+            }
+            self.delete_names(slots.clone()).await?;
+            previous = slots;
+        }
+    }
+
+    /// Deletes the protocol's own files under `folder`.
+    async fn delete_bookkeeping(&self, folder: &Path) -> Result<()> {
+        let mut keys = self.next_records(folder, &[]).await?;
+        while !keys.is_empty() {
             self.delete_names(keys.clone()).await?;
-            previous = keys;
+            keys = self.next_records(folder, &keys).await?;
         }
+        Ok(())
     }
 
-    /// One batch of the protocol's own files under `folder`, without pending records, guards and their
-    /// receipts, this deletion's records of kept files, and those whose names the next result uses too.
-    pub async fn list(&self, folder: &Path) -> Result<Vec<Path>> {
-        let (client, kept) =
-            (&self.dest.client, [layout::claim(), layout::marker(), layout::pending_records()]);
-        let of_kept_files = self.id.filter(|_| !self.options.is_forced).map(layout::kept);
-        let guards = (!self.options.is_forced).then(layout::guards);
-        let kept = kept.iter().chain(&of_kept_files).chain(&guards);
-        let kept: Vec<_> = kept.chain(self.options.spared).collect();
-        let spares_incoming = self.options.spares_incoming && !is_incoming(folder);
-        let is_due = |key: &Path| {
-            is_bookkeeping(key.as_ref().as_ref())
-                && !(spares_incoming && is_incoming(key))
-                && !kept.iter().any(|kept| key.prefix_matches(kept))
-        };
-        let is_receipt = |key: &Path| key.prefix_matches(&layout::receipts());
-        let keys = client.first_keys(folder, DELETE_BATCH, is_due).await?;
-        if guards.is_none() || !keys.iter().any(is_receipt) || !self.dest.has_guards().await? {
-            return Ok(keys);
-        }
-        client.first_keys(folder, DELETE_BATCH, |key| is_due(key) && !is_receipt(key)).await
+    /// The batch of records under `folder` that is due after the `previous` one has been deleted.
+    async fn next_records(&self, folder: &Path, previous: &[Path]) -> Result<Vec<Path>> {
+        let keys = self.options.due_records(self.dest, self.id, folder).await?;
+        // S3 lists a key that ends in a slash without it, so deleting it has no effect.
+        Ok(if keys == previous { Vec::new() } else { keys })
     }
 
-    /// Deletes bookkeeping whose names are never used again.
     async fn delete_names(&self, keys: Vec<Path>) -> Result<()> {
         self.check_claim().await?;
-        let Right::Trash(trash) = self.right else {
-            return self.dest.client.remove(&layout::bookkeeping(), keys).await;
-        };
-        let targets: Vec<_> = keys.into_iter().map(|key| (key, Expected::Anything)).collect();
-        self.dest.remove_files(trash, &targets).await.map(drop)
+        self.remover.remove_names(keys).await
     }
 
     /// Deletes the result's files at keys that another program, or the next result, may use too. Other
@@ -281,22 +286,10 @@ impl Deleter<'_> {
     }
 
     async fn remove(&self, targets: &[Target<'_>], records_kept: bool) -> Result<()> {
+        let none = BTreeSet::new();
+        let guarded = if self.options.is_forced { (None, &none) } else { (self.id, self.guarded) };
         for batch in targets.chunks(DELETE_BATCH) {
-            let kept = match self.right {
-                Right::Bucket(deletes) => {
-                    let none = BTreeSet::new();
-                    let guarded = if self.options.is_forced {
-                        (None, &none)
-                    } else {
-                        (self.id, self.guarded)
-                    };
-                    self.dest.remove_objects(deletes, batch, guarded, || self.check_claim()).await?
-                }
-                Right::Trash(trash) if self.check_claim().await? => {
-                    self.dest.remove_files(trash, batch).await?
-                }
-                Right::Trash(_) => break,
-            };
+            let kept = Box::pin(self.remover.remove(batch, guarded, || self.check_claim())).await?;
             let kept = self.dest.describe_kept(&kept).await?;
             if let Some(id) = self.id.filter(|_| records_kept && !kept.is_empty())
                 && self.check_claim().await?
@@ -314,15 +307,11 @@ impl Deleter<'_> {
     /// Fails unless DEST has no claim, or this deletion's tombstone. Returns false if that tombstone
     /// is gone: another deleter has then finished, and what lies in DEST came later (journal 915).
     async fn check_claim(&self) -> Result<bool> {
-        let claim = match self.right {
-            // DEST's path may name another folder by now than the one that the trash removes from.
-            Right::Trash(trash) => {
-                let trash = Arc::clone(trash);
-                let read = move || trash.read(layout::claim().as_ref(), MAX_CLAIM_BYTES);
-                let bytes = self.dest.client.blocking("read", &layout::claim(), read).await?;
-                bytes.map(|bytes| self.dest.decode_claim_record(&bytes)).transpose()?
-            }
-            Right::Bucket(_) => self.dest.claim_record().await?,
+        // DEST's path may name another folder by now than the one that a trash removes from.
+        let read = |trash: &Trash| trash.read(layout::claim().as_ref(), MAX_CLAIM_BYTES);
+        let claim = match self.remover.in_trash(read).await? {
+            Some(bytes) => bytes.map(|bytes| self.dest.decode_claim_record(&bytes)).transpose()?,
+            None => self.dest.claim_record().await?,
         };
         if claim.as_ref().is_some_and(|claim| !claim.is_deleted || Some(claim.id) != self.id) {
             return Err(self.dest.occupied(REPLACED.into()));

@@ -94,7 +94,28 @@ impl Destination {
         staged: &[Staged],
         replacing: Replacing<'_>,
     ) -> Result<()> {
-        self.publish_in_steps(revision, staged, replacing, |_| false).await
+        let Some((root, rest)) = staged.split_last() else { return Ok(()) };
+        let folder = layout::metadata_staging(revision);
+        let mut left: BTreeSet<_> =
+            staged.iter().map(|file| layout::staged(&folder, file)).collect();
+        for files in
+            [rest.iter().collect(), vec![root]].into_iter().filter(|files| !files.is_empty())
+        {
+            let moving = self.move_into_place(
+                revision,
+                &folder,
+                &files,
+                replacing,
+                CONCURRENT_COMMIT_REQUESTS,
+            );
+            for renamed in moving.await? {
+                left.remove(&renamed);
+            }
+        }
+        if left.is_empty() {
+            return Ok(());
+        }
+        self.client.remove(&folder, left.into_iter().collect()).await
     }
 
     /// Like [`Self::publish_metadata`], for the first metadata of a result. Nothing appears unless `check` passes,
@@ -119,37 +140,6 @@ impl Destination {
         let litter = moved.litter(staged.iter().map(|file| layout::staged(&folder, file)));
         self.client.remove(&folder, litter).await?;
         check().await
-    }
-
-    /// Like [`Self::publish_metadata`], but the objects whose keys `go_first` are moved before all others.
-    pub(super) async fn publish_in_steps(
-        &self,
-        revision: Revision,
-        staged: &[Staged],
-        replacing: Replacing<'_>,
-        go_first: impl Fn(&str) -> bool,
-    ) -> Result<()> {
-        let Some((root, rest)) = staged.split_last() else { return Ok(()) };
-        let (first, rest): (Vec<_>, Vec<_>) = rest.iter().partition(|file| go_first(&file.key));
-        let folder = layout::metadata_staging(revision);
-        let mut left: BTreeSet<_> =
-            staged.iter().map(|file| layout::staged(&folder, file)).collect();
-        for files in [first, rest, vec![root]].into_iter().filter(|files| !files.is_empty()) {
-            let moving = self.move_into_place(
-                revision,
-                &folder,
-                &files,
-                replacing,
-                CONCURRENT_COMMIT_REQUESTS,
-            );
-            for renamed in moving.await? {
-                left.remove(&renamed);
-            }
-        }
-        if left.is_empty() {
-            return Ok(());
-        }
-        self.client.remove(&folder, left.into_iter().collect()).await
     }
 
     /// Puts a blank at those of `keys` that hold nothing.

@@ -28,7 +28,7 @@ use crate::{Error, Result, error::StoreErrorKind, remote::CHECKSUM_METADATA};
 /// The [blank](super::metadata) that a job writes.
 pub(super) const BLANK: &str = r#"{"zarr_format":3,"node_type":"group","attributes":{}}"#;
 /// How a *delete marker* begins: the object that takes a file's place while it is deleted from a bucket,
-/// or is [masked](super::masking).
+/// or is [masked](super::transaction::masks).
 const MARKER_PREFIX: &str = "Gridshift is deleting this object. ";
 /// The prefix is followed by a random number, in hexadecimal. A mask may have one more byte.
 pub(super) const MARKER_BYTES: u64 = MARKER_PREFIX.len() as u64 + 32;
@@ -128,6 +128,15 @@ impl<'a> Documents<'a> {
     /// Whether `key` is that of a document which no job has written, but which is the result's if it is there.
     pub fn is_optional(&self, key: &str) -> bool {
         self.optional.contains(key)
+    }
+
+    pub fn optional(&self) -> impl Iterator<Item = &str> {
+        self.optional.iter().map(String::as_str)
+    }
+
+    /// Like [`Self::all`], with parsed keys.
+    pub fn targets(&self, dest: &Destination) -> Result<Vec<Target<'_>>> {
+        self.all().map(|(key, expected)| Ok((dest.final_key(key)?, expected))).collect()
     }
 
     /// All documents and coordinates, with the [optional](Self::is_optional) ones.
@@ -301,22 +310,27 @@ impl Destination {
         self.client.list(&layout::slots(revision), max_keys, manifest).await
     }
 
-    /// Fails with [`Error::Altered`] if one of `targets` holds a file that is not the result's. A key comes
-    /// twice if an update is replacing its file: with the old one, and then with the new one.
-    pub(super) async fn check_is_unaltered(&self, targets: &[Target<'_>]) -> Result<()> {
+    /// The first key of `targets` that holds a file which is not the result's. A key comes twice if an update
+    /// is replacing its file: with the old one, and then with the new one.
+    pub(super) async fn first_foreign(&self, targets: &[Target<'_>]) -> Result<Option<Path>> {
         let mut targets: Vec<_> = targets.iter().collect();
         targets.sort_by_key(|(key, _)| key);
         let by_key: Vec<_> = targets.chunk_by(|one, other| one.0 == other.0).collect();
-        let checks = each(&by_key, CONCURRENT_COMMIT_REQUESTS, |&alternatives| async move {
+        let foreign = each(&by_key, CONCURRENT_COMMIT_REQUESTS, |&alternatives| async move {
             for (key, expected) in alternatives {
                 if !matches!(self.look(key, *expected).await?, Found::Foreign) {
-                    return Ok(());
+                    return Ok(None);
                 }
             }
-            let key = alternatives[0].0.to_string();
-            Err(Error::Altered { dest: self.location().clone(), key })
+            Ok(Some(&alternatives[0].0))
         });
-        checks.await.map(drop)
+        Ok(foreign.await?.into_iter().flatten().next().cloned())
+    }
+
+    /// Fails with [`Error::Altered`] if `targets` have a [foreign](Self::first_foreign) file.
+    pub(super) async fn check_is_unaltered(&self, targets: &[Target<'_>]) -> Result<()> {
+        let altered = |key: Path| Error::Altered { dest: self.location().clone(), key: key.into() };
+        self.first_foreign(targets).await?.map(altered).map_or(Ok(()), Err)
     }
 
     /// The keys of all metadata, coordinates, chunks and markers that jobs have recorded for DEST. Fails with
@@ -336,8 +350,8 @@ impl Destination {
         }
         let documents: Vec<_> = contents.iter().map(|own| Documents::new(own, format)).collect();
         let mut targets = Vec::new();
-        for (key, expected) in documents.iter().flat_map(Documents::all) {
-            targets.push((self.final_key(key)?, expected));
+        for own in &documents {
+            targets.extend(own.targets(self)?);
         }
         let chunks = each(&slots, CONCURRENT_COMMIT_REQUESTS, |slot| self.files_of(slot, u64::MAX));
         targets.extend(chunks.await?.into_iter().flatten());

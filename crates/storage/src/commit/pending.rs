@@ -10,12 +10,8 @@
 //! At least one of the two sees the other. If the deleter is killed, one of its deletes fails, or a
 //! gateway may repeat one (journal 2271), the record stays until a user [removes it](Destination::delete_by_force).
 
-use std::{
-    sync::atomic::{AtomicBool, Ordering::SeqCst},
-    time::Duration,
-};
+use std::time::Duration;
 
-use bytes::Bytes;
 use object_store::path::Path;
 use tokio::time::Instant;
 
@@ -35,22 +31,6 @@ pub(super) const SETTLE_POLLS: u32 = 12;
 pub(super) const SETTLE_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Destination {
-    /// Awaits `delete` under a pending record, which stays if one of its requests `has_failed`.
-    pub(super) async fn delete_by_name<F: Future<Output = Result<()>>>(
-        &self,
-        has_failed: &AtomicBool,
-        delete: F,
-    ) -> Result<()> {
-        let record = layout::pending_delete(rand::random());
-        self.client.write(&record, Bytes::new()).await?;
-        let outcome = delete.await;
-        // A failure also gives up the deletes that are under way.
-        if has_failed.load(SeqCst) || outcome.as_ref().is_err_and(Error::is_transient) {
-            return outcome;
-        }
-        outcome.and(self.client.remove(&layout::pending_records(), vec![record]).await)
-    }
-
     /// Whether a gateway may repeat a delete in DEST, and strike a later result that somebody reads. Nobody
     /// reads Gridshift's own hidden folders.
     pub(super) fn may_repeat_deletes(&self) -> bool {
@@ -86,8 +66,12 @@ impl Destination {
     /// Makes sure that no removal that has begun can touch what an update publishes next.
     pub(super) async fn exclude_earlier_removals(&self) -> Result<()> {
         let folder = layout::pending_records();
-        if self.is_any_pending().await? {
-            for record in self.client.first_keys(&folder, DELETE_BATCH, |_| true).await? {
+        if !self.client.is_file_system() {
+            let records = self.client.first_keys(&folder, DELETE_BATCH, |_| true).await?;
+            if records.is_empty() {
+                return Ok(());
+            }
+            for record in records {
                 if !self.client.is_recent(&record).await? {
                     self.client.remove(&folder, vec![record]).await?;
                 }
@@ -114,6 +98,15 @@ impl Destination {
             tokio::time::sleep(SETTLE_POLL_INTERVAL).await;
         }
         self.client.settle_uploads(id, true).await
+    }
+
+    /// Makes sure that no upload which has been begun under the claim `id` can still replace a file.
+    pub(super) async fn revoke_uploads(&self, id: u64) -> Result<()> {
+        if self.stalled_upload(id).await?.is_some() {
+            // Waiting would leave the result half installed, so those keys are guarded at once.
+            Box::pin(self.client.settle_uploads(id, false)).await?;
+        }
+        Ok(())
     }
 
     /// Makes sure that no server can still publish a file of the claim `id`, which is being deleted, or

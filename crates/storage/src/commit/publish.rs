@@ -42,7 +42,7 @@ pub(super) enum Replacing<'a> {
     Blanks(&'a Documents<'a>),
     /// What the previous revision has at these keys.
     Files(&'a BTreeMap<Path, Expected<'a>>),
-    /// The same, by [markers](super::masking). A key that holds anything else needs none.
+    /// The same, by [markers](super::transaction::masks). A key that holds anything else needs none.
     Outdated(&'a BTreeMap<Path, Expected<'a>>),
 }
 
@@ -315,7 +315,7 @@ impl Destination {
             to.prefix_matches(&layout::home(revision.claim)) && !file.is_intermediate();
         let mode = if is_private { PutMode::Overwrite } else { PutMode::Create };
         let first = Move { from, to, len: file.len, checksum: file.checksum, mode, replaced: None };
-        if !matches!(replacing, Replacing::Files(_)) {
+        if matches!(replacing, Replacing::Nothing | Replacing::Blanks(_)) {
             return Ok(Some(first));
         }
         self.next_move(revision, file, &first, replacing).await

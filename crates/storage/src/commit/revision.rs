@@ -7,7 +7,7 @@
 //!
 //! Revision 0 is what the first job and those that resume it write. Each update begins a revision with a
 //! plan, records and slots of its own. It [keeps](super::earlier) the manifests that still hold, and
-//! stages the files of the others. Readers see none of that until it is [installed](super::install).
+//! stages the files of the others. Readers see none of that until it is [installed](super::transaction).
 
 use std::collections::BTreeSet;
 
@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use super::{
     ANSWERS_VERSION, Claim, Destination, MetadataFormat, ResultMetadata, Staged,
     claim::MAX_DESCRIPTION_CHARS,
-    client::listing::ListedChild,
+    client::{each, listing::ListedChild},
     records::{
         contents::ResultContents,
         envelope,
@@ -62,7 +62,7 @@ pub(super) struct UpdateRecord {
     pub checked_base: Option<CheckedBase>,
     /// The revision's metadata and coordinates. The last is published after all others.
     pub metadata: Vec<Staged>,
-    /// [Copies](super::edited_documents) of the base's documents that differ from those. 0.7.0 made none.
+    /// [Copies](super::transaction::merge) of the base's documents that differ from those. 0.7.0 made none.
     #[serde(default)]
     pub replaced_documents: Option<Vec<Staged>>,
 }
@@ -110,11 +110,15 @@ impl Destination {
                 .await;
         }
         self.check_owner(&record)?;
-        self.check_publishing_is_conditional().await?;
-        if self.client.len(&layout::generation(id, 0)).await?.is_none() {
+        let first_generation = layout::generation(id, 0);
+        let ((), first_job, ()) = try_join!(
+            Box::pin(self.check_publishing_is_conditional()),
+            self.client.len(&first_generation),
+            Box::pin(self.check_is_not_edited(id)),
+        )?;
+        if first_job.is_none() {
             Box::pin(self.prepare_first_job(id, true, format)).await?;
         }
-        self.check_is_not_edited(id).await?;
         let generation = self.take_generation(id, job, true, may_take_over).await?;
         let (revision, limits) = (generation + 1, metadata.limits);
         let claim = Claim { id, generation, revision, limits, ..Claim::default() };
@@ -154,9 +158,9 @@ impl Destination {
             return Err(self.fenced(Fence::Superseded));
         }
         let contents = ResultContents::of(metadata, format);
-        let max_contents_bytes = self.check_contents(revision, &contents).await?;
         let objects: Vec<_> = Self::with_marker(metadata, format).collect();
-        let (base, staged) = try_join!(
+        let (max_contents_bytes, base, staged) = try_join!(
+            Box::pin(self.check_contents(revision, &contents)),
             self.record_earlier(revision, &history, &metadata.recipes),
             self.stage_metadata(revision, rand::random(), &objects, &|_| false),
         )?;
@@ -199,6 +203,17 @@ impl Destination {
         let is_last_refused =
             recorded.last().is_some_and(|last| having(layout::refused).contains(last));
         Ok(History { current, incoming, recorded, is_last_refused })
+    }
+
+    /// Whether an edit has made `revision`.
+    pub(super) async fn is_edit(&self, revision: Revision) -> Result<bool> {
+        Ok(self.client.len(&layout::edit(revision)).await?.is_some())
+    }
+
+    /// Removes all files that wait for `revision`, so that no publisher can move one.
+    pub(super) async fn remove_staging(&self, revision: Revision) -> Result<()> {
+        let folders = [layout::metadata_staging(revision), layout::staging(revision)];
+        each(&folders, 2, |folder| self.client.remove_tree(folder)).await.map(drop)
     }
 
     /// The revision that has been committed in the place of `revision`.

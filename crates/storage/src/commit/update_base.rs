@@ -1,10 +1,9 @@
-//! What an update must know of the result that it would replace, before it writes anything (journal 1740),
-//! and the check at its commit that this still holds.
+//! What an update must know of the result that it would replace, before it writes anything (journal 1740).
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use futures::try_join;
+use futures::{join, try_join};
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -12,11 +11,12 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{
     BOOKKEEPING, Destination, MetadataFormat, Staged,
     client::{CONCURRENT_COMMIT_REQUESTS, each, listing::ListedChild},
-    ownership::{Documents, Expected, Found},
+    ownership::{Documents, Expected},
     records::layout::{self, Revision},
-    revision::{History, UpdateRecord},
+    revision::History,
+    transaction::snapshot::Snapshot,
 };
-use crate::{Error, Result};
+use crate::Result;
 
 /// How often DEST is read, since another update may be installed meanwhile.
 const MAX_LOOKS: usize = 4;
@@ -41,8 +41,8 @@ pub struct UpdateBase {
 /// Hashes of an [`UpdateBase`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CheckedBase {
-    provenance: u64,
-    documents: BTreeMap<String, u64>,
+    pub(super) provenance: u64,
+    pub(super) documents: BTreeMap<String, u64>,
 }
 
 impl UpdateBase {
@@ -57,60 +57,6 @@ impl UpdateBase {
 }
 
 impl Destination {
-    /// Fails if the `update` that makes `revision` would drop what has come to its base since it was checked:
-    /// another update, an array or an attribute. The base has the documents that were `written`.
-    pub(super) async fn check_base_is_unchanged(
-        &self,
-        revision: Revision,
-        update: &UpdateRecord,
-        written: &Documents<'_>,
-    ) -> Result<()> {
-        let Some(checked) = &update.checked_base else { return Ok(()) };
-        let changed = || Error::BaseChanged { dest: self.location().clone() };
-        let provenance = |number| async move {
-            let contents = self.contents_of_other(Revision { number, ..revision }).await;
-            contents.map(|contents| xxh3_64(contents.provenance.as_bytes()))
-        };
-        let of_base = provenance(update.base).await?;
-        if of_base != checked.provenance && of_base != provenance(revision.number).await? {
-            return Err(changed());
-        }
-        // A repository merges what others have added as it commits.
-        if self.repository().is_some() {
-            return Ok(());
-        }
-        self.check_has_no_other_nodes(written, &[]).await?;
-        let new: &BTreeSet<_> =
-            &update.metadata.iter().map(|file| (&*file.key, file.checksum)).collect();
-        let all: Vec<_> = written.all().collect();
-        let checks = each(&all, CONCURRENT_COMMIT_REQUESTS, |&(key, expected)| async move {
-            let Expected::Document { len, .. } = expected else { return Ok(()) };
-            let now = self.client.read(&self.final_key(key)?, self.max_document_bytes(len)).await?;
-            let is_known =
-                |now| checked.documents.get(key) == Some(&now) || new.contains(&(key, now));
-            now.map(|bytes| xxh3_64(&bytes)).is_none_or(is_known).then_some(()).ok_or_else(changed)
-        });
-        checks.await.map(drop)
-    }
-
-    /// Refuses to finish the interrupted `update` that makes `revision` while the result has an array that
-    /// another program has added since (journal 3400). The base has the documents that were `written`.
-    pub(super) async fn check_may_be_finished(
-        &self,
-        revision: Revision,
-        update: &UpdateRecord,
-        written: &Documents<'_>,
-    ) -> Result<()> {
-        // An edit checks no base, and nor did an update of 0.7.0.
-        let is_update = update.checked_base.is_some()
-            || update.answers_version == 0
-                && self.client.len(&layout::edit(revision)).await?.is_none();
-        if !is_update || self.repository().is_some() {
-            return Ok(());
-        }
-        self.check_has_no_other_nodes(written, &update.metadata).await
-    }
-
     /// The newest committed revision. Refuses one to which another program has added
     /// data, which an update would hide or mislabel. Writes nothing.
     ///
@@ -150,22 +96,23 @@ impl Destination {
         revision: Revision,
         format: &dyn MetadataFormat,
     ) -> Result<UpdateBase> {
-        let mut contents = self.contents_of_other(revision).await?;
-        let provenance = std::mem::take(&mut contents.provenance);
+        let Snapshot { contents, provenance, .. } = Snapshot::read(self, revision).await?;
         if provenance.is_empty() {
             return Ok(UpdateBase::default());
         }
         if self.repository().is_some() {
             return Ok(UpdateBase { provenance, ..UpdateBase::default() });
         }
-        let contents = contents.into_recorded();
         let (written, mut staged) = (Documents::new(&contents, format), BTreeMap::new());
         if history.incoming == Some(revision) {
             staged = self.staged_metadata(revision).await?;
         } else if history.incoming.is_none() {
             // xarray rewrites coordinates when it adds an array, so the array is the better explanation.
-            self.check_has_no_other_nodes(&written, &[]).await?;
-            self.check_is_as_written(&written).await?;
+            let (nodes, documents) = join!(
+                self.check_has_no_other_nodes(&written, &[]),
+                self.check_is_as_written(&written)
+            );
+            nodes.and(documents)?;
         }
         let (all, staged): (Vec<_>, _) = (written.all().collect(), &staged);
         let objects = each(&all, CONCURRENT_COMMIT_REQUESTS, |&(key, expected)| async move {
@@ -201,12 +148,8 @@ impl Destination {
 
     /// Refuses a result with other shapes, labels or encodings than were `written`, as after an append.
     async fn check_is_as_written(&self, written: &Documents<'_>) -> Result<()> {
-        let all: Vec<_> = written.all().collect();
-        let looks = each(&all, CONCURRENT_COMMIT_REQUESTS, |&(key, expected)| async move {
-            let found = self.look(&self.final_key(key)?, expected).await?;
-            Ok(matches!(found, Found::Foreign).then_some(key))
-        });
-        looks.await?.into_iter().flatten().next().map_or(Ok(()), |key| {
+        self.first_foreign(&written.targets(self)?).await?.map_or(Ok(()), |key| {
+            let key = key.as_ref();
             Err(self.occupied(format!(
                 "is not updated: {key:.300} is damaged, or another program has changed more than its \
                  attributes, as an append does\n  Nothing was changed. Write to a new DEST."
@@ -216,7 +159,7 @@ impl Destination {
 
     /// Refuses a result in whose groups lies an array or a group that was not `written`, and is not among
     /// the `incoming` documents.
-    async fn check_has_no_other_nodes(
+    pub(super) async fn check_has_no_other_nodes(
         &self,
         written: &Documents<'_>,
         incoming: &[Staged],

@@ -81,7 +81,7 @@ impl Destination {
             let history = self.history(id).await?;
             let incoming = history.incoming.filter(|incoming| *incoming != history.current);
             let Some(incoming) = incoming else { return Ok(true) };
-            let is_edit = self.client.len(&layout::edit(incoming)).await?.is_some();
+            let is_edit = self.is_edit(incoming).await?;
             if !is_edit && heartbeat.is_none() {
                 return Ok(false);
             }

@@ -13,6 +13,7 @@ mod patch;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use futures::{join, try_join};
 use serde::Serialize;
 
 use self::base::{BaseState, Recorded};
@@ -21,11 +22,15 @@ use super::{
     Claim, Destination, KeptFrom, Manifest, ManifestLimits, MetadataFormat, ResultFile,
     ResultMetadata, Slot, Staged,
     client::{CONCURRENT_COMMIT_REQUESTS, each},
-    masking::ValuesLeft,
     records::{
         envelope,
         expected_object::ExpectedObject,
         layout::{self, Revision},
+    },
+    transaction::{
+        Transaction,
+        give_up::ValuesLeft,
+        snapshot::{Change, Snapshot},
     },
 };
 use crate::{Error, Fence, Result};
@@ -154,14 +159,17 @@ impl Destination {
         format: &dyn MetadataFormat,
     ) -> Result<Option<GivenUp>> {
         if self.client.len(&layout::installed(revision)).await?.is_none()
-            && self.client.len(&layout::edit(revision)).await?.is_some()
-            && (unwanted == Some(&version_of(revision))
-                || Box::pin(self.is_overtaken(revision, is_guest, format)).await?)
+            && self.is_edit(revision).await?
         {
-            let update = self.update_record(revision).await?;
-            let values = Box::pin(self.unmask(revision, &update, is_guest, format)).await?;
-            if self.hand_over(revision).await? {
-                return Ok(Some(GivenUp { description: update.description, values }));
+            let change = Box::pin(Change::read(self, revision, None)).await?;
+            let edit = Transaction::new(self, &change, format);
+            if unwanted == Some(&version_of(revision))
+                || Box::pin(edit.is_overtaken(is_guest)).await?
+            {
+                let values = Box::pin(edit.unmask(is_guest)).await?;
+                if self.hand_over(revision).await? {
+                    return Ok(Some(GivenUp { description: change.update.description, values }));
+                }
             }
         }
         Box::pin(self.install(revision, None, format)).await.map(|()| None)
@@ -176,7 +184,7 @@ impl Destination {
     pub(super) async fn check_is_not_edited(&self, id: u64) -> Result<()> {
         let history = self.history(id).await?;
         let newest = history.incoming.unwrap_or(history.current);
-        if newest.number == 0 || self.client.len(&layout::edit(newest)).await?.is_none() {
+        if newest.number == 0 || !self.is_edit(newest).await? {
             return Ok(());
         }
         let problem = "has been appended to or rewritten in part, which only --overwrite undoes";
@@ -185,11 +193,8 @@ impl Destination {
 
     /// Whether every sub-shuffle of `revision` has committed. Publishes those that a killed job has not.
     async fn is_published(&self, revision: Revision, format: &dyn MetadataFormat) -> Result<bool> {
-        let limits = self.contents_of_other(revision).await?.limits;
-        let all = self.map_manifests(revision, &limits, |_, read| read.map(Some)).await?;
-        if all.is_empty() || all.len() as u64 != limits.sub_shuffles {
-            return Ok(false);
-        }
+        let snapshot = Snapshot::read(self, revision).await?;
+        let Some(all) = snapshot.map_complete(self, |own| own).await? else { return Ok(false) };
         let published = each(&all, 8, |committed| async move {
             let outcome = self.publish(committed).await;
             let Err(Error::Collision { .. } | Error::DamagedResult { .. }) = outcome else {
@@ -248,17 +253,19 @@ impl Destination {
         }
         let compared = async {
             let base = self.recorded(revision).await?;
-            let state = self.compare_with_base(&base, patch, format).await?;
-            // What would hold up the installation must refuse the edit before it commits.
-            self.exclude_earlier_removals().await?;
-            if let Some(key) = self.stalled_upload(id).await? {
-                let problem = format!("its server may be writing {key} for up to 15 minutes");
-                return Err(self.unfinished(problem));
-            }
-            Ok((base, state))
+            self.compare_with_base(&base, patch, format).await.map(|state| (base, state))
         };
-        let compared = compared.await;
-        if !self.is_live(id).await? || self.successor(revision).await?.is_some() {
+        // What would hold up the installation must refuse the edit before it commits.
+        let is_free = async {
+            self.exclude_earlier_removals().await?;
+            self.stalled_upload(id).await?.map_or(Ok(()), |key| {
+                Err(self
+                    .unfinished(format!("its server may be writing {key} for up to 15 minutes")))
+            })
+        };
+        let (compared, is_free) = join!(Box::pin(compared), Box::pin(is_free));
+        let compared = compared.and_then(|compared| is_free.map(|()| compared));
+        if try_join!(self.is_live(id), self.successor(revision))? != (true, None) {
             return Ok(false);
         }
         // After a handover, `edit_base` ends the claim.
@@ -347,16 +354,21 @@ impl Destination {
         let claim = self.begin_revision(claim, patch.request, &metadata, format).await?;
         // All that was read above is of `base` if that has not been replaced by now.
         // The copies of its documents must be of those that the patch was made from.
-        let update = self.update_record(Revision::of(claim)).await?;
         let is_document =
             |key: &str| matches!(contents.objects.get(key), Some(ExpectedObject::Document { .. }));
-        if update.base != base.number || !self.is_as_seen(patch, is_document).await? {
+        let (update, is_as_seen) = try_join!(
+            self.update_record(Revision::of(claim)),
+            self.is_as_seen(patch, is_document)
+        )?;
+        if update.base != base.number || !is_as_seen {
             return Err(self.fenced(Fence::Updated));
         }
 
-        let replaced = envelope::encode(&recorded.replaced_with(patch));
-        self.client.write(&layout::edit(Revision::of(claim)), replaced).await?;
-        self.open(claim, 0).await?;
+        let (record, replaced) = (layout::edit(Revision::of(claim)), recorded.replaced_with(patch));
+        try_join!(
+            self.client.write(&record, envelope::encode(&replaced)),
+            Box::pin(self.open(claim, 0))
+        )?;
         let staged = each(&chunks, CONCURRENT_COMMIT_REQUESTS, |&key| {
             patch.with_bytes(key, move |bytes| self.stage(claim, 0, 0, ResultFile::new(key, bytes)))
         });
@@ -365,9 +377,11 @@ impl Destination {
             patch.rewritten.contains(&file.key) && recorded.hash(&file.key) != Some(file.checksum)
         };
         let changed = files.iter().chain(&update.metadata).filter(is_rewritten).collect();
-        self.stage_markers(Revision::of(claim), changed).await?;
-        self.commit(claim, Manifest { files, ..Manifest::default() }).await?;
-        each(&kept, 8, |&(files, index)| self.commit_published(claim, index, files)).await?;
+        try_join!(
+            Box::pin(self.stage_markers(Revision::of(claim), changed)),
+            Box::pin(self.commit(claim, Manifest { files: files.clone(), ..Manifest::default() })),
+            Box::pin(each(&kept, 8, |&(files, index)| self.commit_published(claim, index, files))),
+        )?;
         self.close(claim, format).await?;
         self.publish_revision(claim, format).await
     }
