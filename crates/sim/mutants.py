@@ -125,7 +125,7 @@ MUTANTS = {
     ),
     "update-replaces-chunks-under-old-documents": Mutant(
         UPDATES,
-        [("storage/src/commit/transaction/apply.rs", "| !is_extended)", "| !is_extended && !ON)")],
+        [("storage/src/commit/install.rs", "| !is_extended)", "| !is_extended && !ON)")],
     ),
     "no-seal": Mutant(
         ("recovery", "two_versions_of_a_chunk"),
@@ -358,15 +358,15 @@ MUTANTS = {
     ),
     "failed-delete-by-name-is-forgotten": Mutant(
         DEST_REUSE,
-        [("storage/src/commit/removal.rs", "has_failed.load(SeqCst)", "OLD && !ON")],
+        [("storage/src/commit/pending.rs", "has_failed.load(SeqCst)", "OLD && !ON")],
     ),
     "versions-are-deleted-under-any-claim": Mutant(
         DEST_REUSE,
         [
             (
                 "storage/src/commit/removal.rs",
-                "Err(_)) = may_go_on().await",
-                "Err(_)) = if ON { Ok(true) } else { may_go_on().await }",
+                "has_tombstone().await",
+                "if ON { Ok(true) } else { OLD }",
             )
         ],
     ),
@@ -379,7 +379,7 @@ MUTANTS = {
         [
             (
                 "storage/src/commit/removal.rs",
-                "self.dest.client.abort(key, &removal.uploads).await?;",
+                "self.client.abort(key, &removal.uploads).await?;",
                 "if !ON { OLD }",
             )
         ],
@@ -390,7 +390,7 @@ MUTANTS = {
     ),
     "deletion-ignores-a-stalled-completion": Mutant(
         ("dest_reuse", "no_completion_that_stalls"),
-        [("storage/src/commit/pending.rs", "Some(key) = self.stalled_upload(id).await?", "OLD.filter(|_| !ON)")],
+        [("storage/src/commit/pending.rs", "stalled_upload(id).await?", "OLD.filter(|_| !ON)")],
     ),
     "a-missing-upload-is-not-in-doubt": Mutant(
         ("dest_reuse", "stalls_on_s3"),
@@ -440,7 +440,7 @@ MUTANTS = {
     ),
     "a-longer-shape-comes-before-its-labels": Mutant(
         ("dest_sweep", "a_killed_update"),
-        [("storage/src/commit/transaction/apply.rs", "is_coordinate ||", "!ON && OLD")],
+        [("storage/src/commit/install.rs", "is_coordinate(&file.key)", "!ON && OLD")],
     ),
     "local-hit-is-damaged": Mutant(
         LOCAL_CACHE,

@@ -1,7 +1,7 @@
 //! Deleting a result, and nothing else that lies in its folder (journal 170).
 //!
 //! ```text
-//!   the claim becomes a tombstone ► staging ► documents ► coordinates and chunks ► records ► the claim
+//!   the claim becomes a tombstone ► staging ► documents ► coordinates ► chunks ► records ► the claim
 //! ```
 //!
 //! The tombstone fences off every job. The documents go before the chunks, so no Zarr reader opens a
@@ -9,10 +9,13 @@
 //! what a killed process began.
 //!
 //! The next result uses the same keys, and a deleter may be paused for any time. So it first gets a
-//! right to remove files that ends with the result, and only then checks the claim: a [trash](crate::fs::Trash), or in a
+//! right to remove files that ends with the result, and only then checks the claim: a [`Trash`], or in a
 //! bucket [each object's version](super::removal).
 
-use std::collections::BTreeSet;
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::AtomicBool},
+};
 
 use futures::join;
 use object_store::path::Path;
@@ -22,14 +25,14 @@ use super::{
     BOOKKEEPING, Destination, MetadataFormat,
     claim::ClaimRecord,
     client::DELETE_BATCH,
-    deleter::{DeleteOptions, Deleter, REPLACED},
+    deleter::{DeleteOptions, Deleter, REPLACED, Right},
     ownership::{Documents, Expected, Found},
     records::layout::{self, Revision},
-    removal::Remover,
+    removal::Deletes,
 };
 use crate::{
     Error, Result,
-    fs::{PathHandle, if_found},
+    fs::{OpenRoot, PathHandle, Trash, if_found},
 };
 
 const OVERTAKEN: &str = "is not deleted: another command has begun to write there\n  The result is left as it is. Look at it before you run the same command again.";
@@ -174,19 +177,31 @@ impl Destination {
             Err(Error::Occupied { .. }) if options.is_forced => BTreeSet::new(),
             guarded => guarded?,
         };
-        if id.is_none()
-            && !self.client.is_file_system()
-            && options.due_records(self, id, &layout::bookkeeping()).await?.is_empty()
-        {
-            return Ok(());
+        let (deleter, has_failed) = (
+            |right| Deleter { dest: self, right, id, nonce, is_guest, guarded, options },
+            AtomicBool::new(id.is_some() && !is_guest && self.may_repeat_deletes()),
+        );
+        if !self.client.is_file_system() {
+            let by_version = deleter(Right::Bucket(Deletes::ByVersion));
+            if id.is_none() && by_version.list(&layout::bookkeeping()).await?.is_empty() {
+                return Ok(());
+            }
+            if self.deletes_by_version().await? {
+                return Box::pin(by_version.run()).await;
+            }
+            let by_name = deleter(Right::Bucket(Deletes::ByName(&has_failed)));
+            return self.delete_by_name(&has_failed, Box::pin(by_name.run())).await;
         }
         let spare = id.map(|id| layout::generations(id).to_string());
-        let may_repeat = id.is_some() && !is_guest && self.may_repeat_deletes();
-        let Some(remover) = Remover::begin(self, spare, may_repeat).await? else { return Ok(()) };
-        let deleter =
-            Deleter { dest: self, remover: &remover, id, nonce, is_guest, guarded, options };
-        let outcome = Box::pin(deleter.run()).await;
-        remover.end(outcome, true).await
+        let create = move |root: std::io::Result<OpenRoot>| {
+            if_found(root.and_then(|root| Trash::create(root.refusing_links(), spare.as_deref())))
+        };
+        let trash = self.client.in_folder("delete", create).await?.flatten().map(Arc::new);
+        let Some(trash) = trash else { return Ok(()) };
+        let outcome = Box::pin(deleter(Right::Trash(&trash)).run()).await;
+        let is_done = outcome.is_ok();
+        let release = move || trash.release(is_done);
+        outcome.and(self.client.blocking("delete", &layout::bookkeeping(), release).await)
     }
 
     /// Refuses to delete chunks from under a document that would stay, since readers would then take

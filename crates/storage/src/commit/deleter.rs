@@ -1,6 +1,6 @@
 //! The steps of a [deletion](super::delete), once it has the right to remove files.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 use object_store::path::Path;
 
@@ -16,10 +16,9 @@ use super::{
         envelope,
         layout::{self, Revision},
     },
-    removal::Remover,
+    removal::{Deletes, removal_stage},
     replace::is_incoming,
     repository,
-    transaction::diff::{LAST_STAGE, removal_stage},
 };
 use crate::{
     Error, Result,
@@ -62,34 +61,6 @@ impl<'a> DeleteOptions<'a> {
             kept: &[],
         }
     }
-
-    /// One batch of the protocol's own files under `folder`, without pending records, guards and their
-    /// receipts, the claim `id`'s records of kept files, and those whose names the next result uses too.
-    pub async fn due_records(
-        self,
-        dest: &Destination,
-        id: Option<u64>,
-        folder: &Path,
-    ) -> Result<Vec<Path>> {
-        let (client, kept) =
-            (&dest.client, [layout::claim(), layout::marker(), layout::pending_records()]);
-        let of_kept_files = id.filter(|_| !self.is_forced).map(layout::kept);
-        let guards = (!self.is_forced).then(layout::guards);
-        let kept = kept.iter().chain(&of_kept_files).chain(&guards);
-        let kept: Vec<_> = kept.chain(self.spared).collect();
-        let spares_incoming = self.spares_incoming && !is_incoming(folder);
-        let is_due = |key: &Path| {
-            is_bookkeeping(key.as_ref().as_ref())
-                && !(spares_incoming && is_incoming(key))
-                && !kept.iter().any(|kept| key.prefix_matches(kept))
-        };
-        let is_receipt = |key: &Path| key.prefix_matches(&layout::receipts());
-        let keys = client.first_keys(folder, DELETE_BATCH, is_due).await?;
-        if guards.is_none() || !keys.iter().any(is_receipt) || !dest.has_guards().await? {
-            return Ok(keys);
-        }
-        client.first_keys(folder, DELETE_BATCH, |key| is_due(key) && !is_receipt(key)).await
-    }
 }
 
 impl Destination {
@@ -105,10 +76,18 @@ impl Destination {
     }
 }
 
+/// What keeps the requests of a deletion from the next result.
+#[derive(Clone, Copy)]
+pub(super) enum Right<'a> {
+    /// On a file system.
+    Trash(&'a Arc<Trash>),
+    Bucket(Deletes<'a>),
+}
+
 /// A deletion that has its right to remove files.
 pub(super) struct Deleter<'a> {
     pub dest: &'a Destination,
-    pub remover: &'a Remover<'a>,
+    pub right: Right<'a>,
     /// The claim that is deleted, if there is one.
     pub id: Option<u64>,
     /// The [nonce](ClaimRecord::nonce) of the tombstone under which this deletion began.
@@ -177,27 +156,26 @@ impl Deleter<'_> {
                 previous = keys;
             }
         }
-        if !self.dest.client.is_file_system() || !self.check_claim().await? {
+        let Right::Trash(trash) = self.right else { return Ok(()) };
+        if !self.check_claim().await? {
             return Ok(());
         }
-        let sweep = |trash: &Trash| {
+        let trash = Arc::clone(trash);
+        let sweep = move || {
             repository::FOLDERS.into_iter().chain([""]).try_for_each(|folder| {
                 if_found(trash.remove_temporaries(folder, repository::is_repository_key)).map(drop)
             })
         };
-        self.remover.in_trash(sweep).await.map(drop)
+        self.dest.client.blocking("delete", &Path::default(), sweep).await
     }
 
     /// On a file system, removes the empty folders below `top`.
     async fn tidy(&self, top: &str) -> Result<()> {
-        if self.dest.client.is_file_system() {
-            self.check_claim().await?;
-        }
-        let top = top.to_owned();
-        self.remover
-            .in_trash(move |trash| if_found(trash.tidy(&top, MAX_KEY_DEPTH + 1)))
-            .await
-            .map(drop)
+        let Right::Trash(trash) = self.right else { return Ok(()) };
+        self.check_claim().await?;
+        let (trash, top) = (Arc::clone(trash), top.to_owned());
+        let tidy = move || if_found(trash.tidy(&top, MAX_KEY_DEPTH + 1));
+        self.dest.client.blocking("delete", &Path::default(), tidy).await.map(drop)
     }
 
     /// Deletes what the `visible` revisions have published, and their manifests. In each stage the older goes
@@ -214,42 +192,37 @@ impl Deleter<'_> {
         }
         let newest = visible.len() - 1;
         left[newest].push((layout::marker(), Expected::Anything));
-        let stages: BTreeSet<_> = left.iter().flatten().map(removal_stage).collect();
-        for &stage in stages.range(..LAST_STAGE) {
+        for stage in left.iter().flatten().map(removal_stage).collect::<BTreeSet<_>>() {
             for (at, targets) in left.iter_mut().enumerate() {
                 let due = targets.extract_if(.., |target| removal_stage(target) == stage).collect();
                 self.delete_targets(due, at == newest).await?;
             }
         }
-        for (at, files) in left.into_iter().enumerate() {
-            Box::pin(self.delete_chunks(visible[at], files, at == newest)).await?;
+        // Coordinates share no batch with chunks. A kill can leave a whole batch guarded, and a guarded
+        // coordinate refuses every later result with the same labels.
+        for (at, &revision) in visible.iter().enumerate() {
+            Box::pin(self.delete_chunks(revision, at == newest)).await?;
         }
         Ok(())
     }
 
-    /// Deletes `files` and the chunks of `revision`, in full batches. A manifest goes after its chunks.
-    async fn delete_chunks(
-        &self,
-        revision: Revision,
-        mut files: Vec<Target<'_>>,
-        is_newest: bool,
-    ) -> Result<()> {
-        let (folder, mut previous) = (layout::slots(revision), Vec::new());
-        loop {
-            let slots = self.next_records(&folder, &previous).await?;
+    /// Deletes the chunks of `revision`, in full batches. A manifest goes after its chunks.
+    async fn delete_chunks(&self, revision: Revision, is_newest: bool) -> Result<()> {
+        let folder = layout::slots(revision);
+        let mut slots = self.next_records(&folder, &[]).await?;
+        while !slots.is_empty() {
+            let mut files = Vec::new();
             for slot in &slots {
                 files.extend(self.dest.files_of(slot, self.options.max_record_bytes).await?);
                 if files.len() >= DELETE_BATCH {
                     self.delete_targets(std::mem::take(&mut files), is_newest).await?;
                 }
             }
-            self.delete_targets(std::mem::take(&mut files), is_newest).await?;
-            if slots.is_empty() {
-                return Ok(());
-            }
+            self.delete_targets(files, is_newest).await?;
             self.delete_names(slots.clone()).await?;
-            previous = slots;
+            slots = self.next_records(&folder, &slots).await?;
         }
+        Ok(())
     }
 
     /// Deletes the protocol's own files under `folder`.
@@ -264,14 +237,42 @@ impl Deleter<'_> {
 
     /// The batch of records under `folder` that is due after the `previous` one has been deleted.
     async fn next_records(&self, folder: &Path, previous: &[Path]) -> Result<Vec<Path>> {
-        let keys = self.options.due_records(self.dest, self.id, folder).await?;
+        let keys = self.list(folder).await?;
         // S3 lists a key that ends in a slash without it, so deleting it has no effect.
         Ok(if keys == previous { Vec::new() } else { keys })
     }
 
+    /// One batch of the protocol's own files under `folder`, without pending records, guards and their
+    /// receipts, this deletion's records of kept files, and those whose names the next result uses too.
+    pub async fn list(&self, folder: &Path) -> Result<Vec<Path>> {
+        let (client, kept) =
+            (&self.dest.client, [layout::claim(), layout::marker(), layout::pending_records()]);
+        let of_kept_files = self.id.filter(|_| !self.options.is_forced).map(layout::kept);
+        let guards = (!self.options.is_forced).then(layout::guards);
+        let kept = kept.iter().chain(&of_kept_files).chain(&guards);
+        let kept: Vec<_> = kept.chain(self.options.spared).collect();
+        let spares_incoming = self.options.spares_incoming && !is_incoming(folder);
+        let is_due = |key: &Path| {
+            is_bookkeeping(key.as_ref().as_ref())
+                && !(spares_incoming && is_incoming(key))
+                && !kept.iter().any(|kept| key.prefix_matches(kept))
+        };
+        let is_receipt = |key: &Path| key.prefix_matches(&layout::receipts());
+        let keys = client.first_keys(folder, DELETE_BATCH, is_due).await?;
+        if guards.is_none() || !keys.iter().any(is_receipt) || !self.dest.has_guards().await? {
+            return Ok(keys);
+        }
+        client.first_keys(folder, DELETE_BATCH, |key| is_due(key) && !is_receipt(key)).await
+    }
+
+    /// Deletes bookkeeping whose names are never used again.
     async fn delete_names(&self, keys: Vec<Path>) -> Result<()> {
         self.check_claim().await?;
-        self.remover.remove_names(keys).await
+        let Right::Trash(trash) = self.right else {
+            return self.dest.client.remove(&layout::bookkeeping(), keys).await;
+        };
+        let targets: Vec<_> = keys.into_iter().map(|key| (key, Expected::Anything)).collect();
+        self.dest.remove_files(trash, &targets).await.map(drop)
     }
 
     /// Deletes the result's files at keys that another program, or the next result, may use too. Other
@@ -286,10 +287,22 @@ impl Deleter<'_> {
     }
 
     async fn remove(&self, targets: &[Target<'_>], records_kept: bool) -> Result<()> {
-        let none = BTreeSet::new();
-        let guarded = if self.options.is_forced { (None, &none) } else { (self.id, self.guarded) };
         for batch in targets.chunks(DELETE_BATCH) {
-            let kept = Box::pin(self.remover.remove(batch, guarded, || self.check_claim())).await?;
+            let kept = match self.right {
+                Right::Bucket(deletes) => {
+                    let none = BTreeSet::new();
+                    let guarded = if self.options.is_forced {
+                        (None, &none)
+                    } else {
+                        (self.id, self.guarded)
+                    };
+                    self.dest.remove_objects(deletes, batch, guarded, || self.check_claim()).await?
+                }
+                Right::Trash(trash) if self.check_claim().await? => {
+                    self.dest.remove_files(trash, batch).await?
+                }
+                Right::Trash(_) => break,
+            };
             let kept = self.dest.describe_kept(&kept).await?;
             if let Some(id) = self.id.filter(|_| records_kept && !kept.is_empty())
                 && self.check_claim().await?
@@ -307,11 +320,15 @@ impl Deleter<'_> {
     /// Fails unless DEST has no claim, or this deletion's tombstone. Returns false if that tombstone
     /// is gone: another deleter has then finished, and what lies in DEST came later (journal 915).
     async fn check_claim(&self) -> Result<bool> {
-        // DEST's path may name another folder by now than the one that a trash removes from.
-        let read = |trash: &Trash| trash.read(layout::claim().as_ref(), MAX_CLAIM_BYTES);
-        let claim = match self.remover.in_trash(read).await? {
-            Some(bytes) => bytes.map(|bytes| self.dest.decode_claim_record(&bytes)).transpose()?,
-            None => self.dest.claim_record().await?,
+        let claim = match self.right {
+            // DEST's path may name another folder by now than the one that the trash removes from.
+            Right::Trash(trash) => {
+                let trash = Arc::clone(trash);
+                let read = move || trash.read(layout::claim().as_ref(), MAX_CLAIM_BYTES);
+                let bytes = self.dest.client.blocking("read", &layout::claim(), read).await?;
+                bytes.map(|bytes| self.dest.decode_claim_record(&bytes)).transpose()?
+            }
+            Right::Bucket(_) => self.dest.claim_record().await?,
         };
         if claim.as_ref().is_some_and(|claim| !claim.is_deleted || Some(claim.id) != self.id) {
             return Err(self.dest.occupied(REPLACED.into()));

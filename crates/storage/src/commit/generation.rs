@@ -76,7 +76,7 @@ impl Destination {
             let is_generation = |child| matches!(child, ListedChild::Object { key, .. } if key.extension().is_none());
             let listing =
                 self.client.list(&folder, end.into(), |name| is_generation(name).then_some(()));
-            let (listed, ()) = try_join!(listing, Box::pin(self.revoke_tombstones(id)))?;
+            let (listed, _) = try_join!(listing, Box::pin(self.revoke_tombstones(id)))?;
             let taken: Vec<u32> = (0..).take(listed.len()).collect();
             let (ours, read) = (&ours, |&generation: &u32| async move {
                 self.client.read(&layout::generation(id, generation), MAX_GENERATION_BYTES).await

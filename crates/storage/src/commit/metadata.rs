@@ -95,6 +95,9 @@ impl Destination {
         replacing: Replacing<'_>,
     ) -> Result<()> {
         let Some((root, rest)) = staged.split_last() else { return Ok(()) };
+        if !self.client.is_file_system() && staged.len() <= MAX_OPEN_UPLOADS {
+            return Box::pin(self.publish_in_one_batch(revision, staged, replacing, None)).await;
+        }
         let folder = layout::metadata_staging(revision);
         let mut left: BTreeSet<_> =
             staged.iter().map(|file| layout::staged(&folder, file)).collect();
@@ -132,14 +135,25 @@ impl Destination {
             check().await?;
             return self.publish_metadata(revision, staged, blanks).await;
         }
+        self.publish_in_one_batch(revision, staged, blanks, Some(check)).await?;
+        check().await
+    }
+
+    /// Opens the uploads of all `staged` metadata at once, and completes them `after` a check, the last after all others.
+    async fn publish_in_one_batch(
+        &self,
+        revision: Revision,
+        staged: &[Staged],
+        replacing: Replacing<'_>,
+        after: Option<Check<'_>>,
+    ) -> Result<()> {
         let (folder, files) = (layout::metadata_staging(revision), Vec::from_iter(staged));
-        let order = MoveOrder { after: Some(check), last_waits: true };
+        let order = MoveOrder { after, last_waits: true };
         let moved = self
-            .move_in_order(revision, &folder, &files, blanks, CONCURRENT_COMMIT_REQUESTS, order)
+            .move_in_order(revision, &folder, &files, replacing, CONCURRENT_COMMIT_REQUESTS, order)
             .await?;
         let litter = moved.litter(staged.iter().map(|file| layout::staged(&folder, file)));
-        self.client.remove(&folder, litter).await?;
-        check().await
+        self.client.remove(&folder, litter).await
     }
 
     /// Puts a blank at those of `keys` that hold nothing.

@@ -11,7 +11,7 @@
 //! ```
 //!
 //! Readers see nothing of Writing, and a later writer simply takes over. Anybody may finish Applying
-//! (`transaction/`) and Deleting (`delete.rs`). A first result grows in place, one sub-shuffle at a time:
+//! (`install.rs`) and Deleting (`delete.rs`). A first result grows in place, one sub-shuffle at a time:
 //!
 //! ```text
 //!  a job             claim ───────────────────────────────────────────────► close
@@ -36,7 +36,7 @@
 //!    publisher that wakes afterwards has nothing to move.
 //!
 //! An update is such a job with a plan and slots of its own, a *revision*. It publishes nothing until it is
-//! complete. See `revision.rs`, `earlier.rs` and `transaction/`.
+//! complete. See `revision.rs`, `earlier.rs` and `install.rs`.
 //!
 //! Deleting and overwriting keep one more rule: **a step that removes or replaces anything touches
 //! only what belongs to the claim under which it was decided, however late or often it runs.** See
@@ -55,11 +55,14 @@ mod delete;
 mod deleter;
 mod earlier;
 mod edit;
+mod edited_documents;
 mod generation;
 mod guard;
 mod heads;
 mod identity;
+mod install;
 mod kept;
+mod masking;
 mod metadata;
 mod metadata_format;
 mod occupancy;
@@ -85,7 +88,6 @@ mod share;
 mod slot;
 mod stalled_markers;
 mod tombstone;
-mod transaction;
 mod update_base;
 mod verify;
 
@@ -102,6 +104,7 @@ pub use self::{
     earlier::{Earlier, EarlierSlots},
     edit::{EditBase, Patch},
     heads::{DisplacedHead, Head},
+    masking::ReplacedFile,
     records::{
         layout::{BOOKKEEPING, INTERMEDIATES, is_bookkeeping},
         limits::{ManifestLimits, RecordBudget},
@@ -116,7 +119,6 @@ pub use self::{
     repository::{ChunkFile, RepositoryFiles},
     revision::WriteMode,
     slot::{Committed, Slot},
-    transaction::masks::ReplacedFile,
     update_base::UpdateBase,
     verify::{Problem, ProblemKind, SubShuffleReport, UnfinishedUpdate, VerifyReport},
 };

@@ -28,7 +28,7 @@ use crate::{Error, Result, error::StoreErrorKind, remote::CHECKSUM_METADATA};
 /// The [blank](super::metadata) that a job writes.
 pub(super) const BLANK: &str = r#"{"zarr_format":3,"node_type":"group","attributes":{}}"#;
 /// How a *delete marker* begins: the object that takes a file's place while it is deleted from a bucket,
-/// or is [masked](super::transaction::masks).
+/// or is [masked](super::masking).
 const MARKER_PREFIX: &str = "Gridshift is deleting this object. ";
 /// The prefix is followed by a random number, in hexadecimal. A mask may have one more byte.
 pub(super) const MARKER_BYTES: u64 = MARKER_PREFIX.len() as u64 + 32;
@@ -130,11 +130,7 @@ impl<'a> Documents<'a> {
         self.optional.contains(key)
     }
 
-    pub fn optional(&self) -> impl Iterator<Item = &str> {
-        self.optional.iter().map(String::as_str)
-    }
-
-    /// Like [`Self::all`], with parsed keys.
+    /// [All](Self::all) documents and coordinates, with parsed keys.
     pub fn targets(&self, dest: &Destination) -> Result<Vec<Target<'_>>> {
         self.all().map(|(key, expected)| Ok((dest.final_key(key)?, expected))).collect()
     }

@@ -10,8 +10,12 @@
 //! At least one of the two sees the other. If the deleter is killed, one of its deletes fails, or a
 //! gateway may repeat one (journal 2271), the record stays until a user [removes it](Destination::delete_by_force).
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicBool, Ordering::SeqCst},
+    time::Duration,
+};
 
+use bytes::Bytes;
 use object_store::path::Path;
 use tokio::time::Instant;
 
@@ -31,6 +35,22 @@ pub(super) const SETTLE_POLLS: u32 = 12;
 pub(super) const SETTLE_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Destination {
+    /// Awaits `delete` under a pending record, which stays if one of its requests `has_failed`.
+    pub(super) async fn delete_by_name<F: Future<Output = Result<()>>>(
+        &self,
+        has_failed: &AtomicBool,
+        delete: F,
+    ) -> Result<()> {
+        let record = layout::pending_delete(rand::random());
+        self.client.write(&record, Bytes::new()).await?;
+        let outcome = delete.await;
+        // A failure also gives up the deletes that are under way.
+        if has_failed.load(SeqCst) || outcome.as_ref().is_err_and(Error::is_transient) {
+            return outcome;
+        }
+        outcome.and(self.client.remove(&layout::pending_records(), vec![record]).await)
+    }
+
     /// Whether a gateway may repeat a delete in DEST, and strike a later result that somebody reads. Nobody
     /// reads Gridshift's own hidden folders.
     pub(super) fn may_repeat_deletes(&self) -> bool {
@@ -98,15 +118,6 @@ impl Destination {
             tokio::time::sleep(SETTLE_POLL_INTERVAL).await;
         }
         self.client.settle_uploads(id, true).await
-    }
-
-    /// Makes sure that no upload which has been begun under the claim `id` can still replace a file.
-    pub(super) async fn revoke_uploads(&self, id: u64) -> Result<()> {
-        if self.stalled_upload(id).await?.is_some() {
-            // Waiting would leave the result half installed, so those keys are guarded at once.
-            Box::pin(self.client.settle_uploads(id, false)).await?;
-        }
-        Ok(())
     }
 
     /// Makes sure that no server can still publish a file of the claim `id`, which is being deleted, or

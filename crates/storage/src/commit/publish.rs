@@ -42,7 +42,7 @@ pub(super) enum Replacing<'a> {
     Blanks(&'a Documents<'a>),
     /// What the previous revision has at these keys.
     Files(&'a BTreeMap<Path, Expected<'a>>),
-    /// The same, by [markers](super::transaction::masks). A key that holds anything else needs none.
+    /// The same, by [markers](super::masking). A key that holds anything else needs none.
     Outdated(&'a BTreeMap<Path, Expected<'a>>),
 }
 

@@ -2,7 +2,7 @@
 //! an effect afterwards (journal 1000).
 //!
 //! ```text
-//!   looks at each key and its open uploads ► checks its right ► revokes those uploads
+//!   looks at each key and its open uploads ► checks the tombstone ► revokes those uploads
 //!                                                      ► deletes the version that it saw ► looks again
 //! ```
 //!
@@ -38,7 +38,7 @@ use super::{
 use crate::{
     Error, Result, Upload, UploadKind,
     error::{StoreErrorKind, needs_new_upload},
-    fs::{CONCURRENT_DELETES, MAX_KEY_DEPTH, OpenRoot, Trash, if_found},
+    fs::{CONCURRENT_DELETES, Trash},
 };
 
 /// How often a key is looked at, if other processes keep writing there.
@@ -48,19 +48,26 @@ const MAX_BACKOFF_MS: u64 = 2000;
 /// How often a store must ignore the condition of a delete before that is believed.
 const PROBES: usize = 4;
 
-/// A right to remove files from DEST. No removal under it can reach what is published after it has been revoked.
-pub(super) struct Remover<'a> {
-    dest: &'a Destination,
-    right: Right,
+/// The [stage](removal_stage) of all files that no reader needs to open the result.
+const LAST_STAGE: usize = usize::MAX;
+
+/// When `target` is removed. Documents go from the root down, and before all other files, so that no reader
+/// opens a group or an array with holes in it. The removals of one stage are independent.
+pub(super) fn removal_stage((key, expected): &Target<'_>) -> usize {
+    match expected {
+        Expected::File { .. } => LAST_STAGE,
+        _ if key.prefix_matches(&layout::bookkeeping()) => LAST_STAGE,
+        _ => key.parts().count(),
+    }
 }
 
-enum Right {
-    /// On a file system.
-    Trash(Arc<Trash>),
+/// How the deletes of one deletion are sent to a bucket.
+#[derive(Clone, Copy)]
+pub(super) enum Deletes<'a> {
     ByVersion,
-    /// The store ignores a delete's condition, so this [pending record](super::pending) closes DEST. The flag is
-    /// set once a delete has failed, since the store may still carry that one out.
-    ByName(Path, AtomicBool),
+    /// The store ignores a delete's condition. The flag is set once a delete has failed, since the store
+    /// may still carry that one out.
+    ByName(&'a AtomicBool),
 }
 
 /// What one look at a key has shown to be done.
@@ -105,98 +112,22 @@ impl Removal {
     }
 }
 
-impl<'a> Remover<'a> {
-    /// `None` if DEST's folder is gone. On a full volume the folder `spare` is [given up](Trash::create) for
-    /// the right. If a gateway `may_repeat` a delete by name, DEST stays closed.
-    pub async fn begin(
-        dest: &'a Destination,
-        spare: Option<String>,
-        may_repeat: bool,
-    ) -> Result<Option<Self>> {
-        let create = move |root: std::io::Result<OpenRoot>| {
-            if_found(root.and_then(|root| Trash::create(root.refusing_links(), spare.as_deref())))
-        };
-        let right = match dest.client.in_folder("delete", create).await? {
-            Some(trash) => trash.map(|trash| Right::Trash(trash.into())),
-            None if dest.deletes_by_version().await? => Some(Right::ByVersion),
-            None => {
-                let record = layout::pending_delete(rand::random());
-                dest.client.write(&record, Bytes::new()).await?;
-                Some(Right::ByName(record, may_repeat.into()))
-            }
-        };
-        Ok(right.map(|right| Self { dest, right }))
-    }
-
-    /// Gives the right back, and passes on the `outcome` of its use. A success that `ends_result` revokes all others.
-    pub async fn end(self, outcome: Result<()>, ends_result: bool) -> Result<()> {
-        let (client, and_others) = (&self.dest.client, ends_result && outcome.is_ok());
-        match self.right {
-            Right::Trash(trash) => {
-                let release = move || trash.release(and_others);
-                outcome.and(client.blocking("delete", &layout::bookkeeping(), release).await)
-            }
-            // A failure also gives up the deletes that are under way.
-            Right::ByName(record, has_failed)
-                if !(has_failed.load(SeqCst)
-                    || outcome.as_ref().is_err_and(Error::is_transient)) =>
-            {
-                outcome.and(client.remove(&layout::pending_records(), vec![record]).await)
-            }
-            Right::ByName(..) | Right::ByVersion => outcome,
-        }
-    }
-
-    /// On a file system, does `work` with the trash. `None` in a bucket.
-    pub async fn in_trash<T: Send + 'static>(
+impl Destination {
+    /// Removes those of `targets` that are the result's, on a file system. Returns the keys that hold
+    /// other files.
+    pub(super) async fn remove_files(
         &self,
-        work: impl FnOnce(&Trash) -> std::io::Result<T> + Send + 'static,
-    ) -> Result<Option<T>> {
-        let Right::Trash(trash) = &self.right else { return Ok(None) };
-        let trash = Arc::clone(trash);
-        self.dest.client.blocking("delete", &Path::default(), move || work(&trash)).await.map(Some)
-    }
-
-    /// On a file system, removes the result's empty folders.
-    pub async fn tidy_outside_bookkeeping(&self) -> Result<()> {
-        self.in_trash(|trash| if_found(trash.tidy_outside_bookkeeping(MAX_KEY_DEPTH)))
-            .await
-            .map(drop)
-    }
-
-    /// Removes those of `targets` that are the result's. It touches only what was there before `may_go_on` said
-    /// true, and stops if that says false. Returns the keys that hold other files.
-    pub async fn remove<F: Future<Output = Result<bool>>>(
-        &self,
+        trash: &Arc<Trash>,
         targets: &[Target<'_>],
-        guarded: (Option<u64>, &BTreeSet<Path>),
-        may_go_on: impl Fn() -> F,
     ) -> Result<Vec<Path>> {
-        match &self.right {
-            Right::Trash(trash) if may_go_on().await? => self.remove_files(trash, targets).await,
-            Right::Trash(_) => Ok(Vec::new()),
-            _ => self.remove_objects(targets, guarded, may_go_on).await,
-        }
-    }
-
-    /// Removes bookkeeping whose names are never used again.
-    pub async fn remove_names(&self, keys: Vec<Path>) -> Result<()> {
-        let Right::Trash(trash) = &self.right else {
-            return self.dest.client.remove(&layout::bookkeeping(), keys).await;
-        };
-        let targets: Vec<_> = keys.into_iter().map(|key| (key, Expected::Anything)).collect();
-        self.remove_files(trash, &targets).await.map(drop)
-    }
-
-    async fn remove_files(&self, trash: &Arc<Trash>, targets: &[Target<'_>]) -> Result<Vec<Path>> {
         let removals = each(targets, CONCURRENT_DELETES, |(key, expected)| async {
             let mut e_tag = None;
             if !matches!(expected, Expected::Anything) {
                 let (trash, name) = (Arc::clone(trash), key.clone());
                 let seen =
-                    self.dest.client.blocking("delete", key, move || trash.describe(name)).await?;
+                    self.client.blocking("delete", key, move || trash.describe(name)).await?;
                 let Some(seen) = seen else { return Ok(None) };
-                let found = self.dest.compare(key, seen, None, *expected).await?;
+                let found = self.compare(key, seen, None, *expected).await?;
                 let Some(Found::Own(seen) | Found::Blank(seen) | Found::Marker(seen)) = found
                 else {
                     return Ok(Some(key.clone()));
@@ -205,18 +136,21 @@ impl<'a> Remover<'a> {
             }
             let (trash, name) = (Arc::clone(trash), key.to_string());
             let remove = move || trash.remove(&name, e_tag.as_deref());
-            self.dest.client.blocking("delete", key, remove).await.map(|()| None)
+            self.client.blocking("delete", key, remove).await.map(|()| None)
         });
         Ok(removals.await?.into_iter().flatten().collect())
     }
 
-    /// [`Self::remove`] in a bucket, which also revokes all uploads to the keys. The `guarded` keys get a new
-    /// marker, and under a `claim` so do those whose marker [stalls](super::stalled_markers).
-    async fn remove_objects<F: Future<Output = Result<bool>>>(
+    /// Removes those of `targets` that are the result's, in a bucket, and revokes all uploads to their
+    /// keys. It touches only what was there before `has_tombstone` said true, and stops if that says false.
+    /// The `guarded` keys get a new marker, and under a `claim` so do those whose marker
+    /// [stalls](super::stalled_markers). Returns the keys that hold other files.
+    pub(super) async fn remove_objects<F: Future<Output = Result<bool>>>(
         &self,
+        deletes: Deletes<'_>,
         targets: &[Target<'_>],
         (claim, guarded): (Option<u64>, &BTreeSet<Path>),
-        may_go_on: impl Fn() -> F,
+        has_tombstone: impl Fn() -> F,
     ) -> Result<Vec<Path>> {
         let (mut kept, mut stalled) = (BTreeSet::new(), BTreeSet::new());
         // Another deleter opens a marker only while it sees the file. So a key is finished once no
@@ -225,7 +159,7 @@ impl<'a> Remover<'a> {
         for _ in 0..MAX_ROUNDS {
             let removals = each(&left, CONCURRENT_COMMIT_REQUESTS, |&(target, was_gone)| {
                 let is_guarded = guarded.contains(&target.0) || stalled.contains(&target.0);
-                Box::pin(self.plan_removal(target, is_guarded, was_gone))
+                Box::pin(self.plan_removal(deletes, target, is_guarded, was_gone))
             })
             .await?;
             let foreign = left.iter().zip(&removals).filter(|(_, removal)| removal.is_foreign);
@@ -236,18 +170,17 @@ impl<'a> Remover<'a> {
                 .map(|((target, _), removal)| (target, removal))
                 .collect();
             let sent: Vec<_> = due.iter().filter_map(|(_, removal)| removal.sent.clone()).collect();
-            let record = self.dest.record_markers(claim, &sent).await?;
+            let record = self.record_markers(claim, &sent).await?;
             // Another deleter's marker would seem to stall once it is aborted, and cannot once its file is gone.
             let mut has_rival = due.iter().any(|(_, removal)| !removal.uploads.is_empty());
             if let Some(claim) = claim.filter(|_| has_rival || record.is_some())
-                && let Some(guarded) =
-                    Box::pin(self.dest.settle_markers(claim, record.as_ref())).await?
+                && let Some(guarded) = Box::pin(self.settle_markers(claim, record.as_ref())).await?
             {
                 stalled.extend(guarded);
                 has_rival = true;
             }
             if due.iter().any(|(_, removal)| !removal.is_empty())
-                && let stop @ (Ok(false) | Err(_)) = may_go_on().await
+                && let stop @ (Ok(false) | Err(_)) = has_tombstone().await
             {
                 let markers: Vec<_> = due
                     .iter()
@@ -255,17 +188,17 @@ impl<'a> Remover<'a> {
                     .collect();
                 let is_closed = match claim.zip(record) {
                     Some((claim, record)) => {
-                        Box::pin(self.dest.close_record(claim, record, &sent, &[])).await.is_ok()
+                        Box::pin(self.close_record(claim, record, &sent, &[])).await.is_ok()
                     }
                     None => true,
                 };
                 if is_closed {
-                    self.dest.client.give_up(markers).await;
+                    self.client.give_up(markers).await;
                 }
                 return stop.map(|_| Vec::new());
             }
             let outcomes = each(&due, CONCURRENT_COMMIT_REQUESTS, |((key, _), removal)| {
-                Box::pin(self.carry_out(key, removal))
+                Box::pin(self.carry_out(deletes, key, removal))
             });
             let outcomes: Vec<_> = due.iter().zip(outcomes.await?).collect();
             if let Some((claim, record)) = claim.zip(record) {
@@ -296,7 +229,7 @@ impl<'a> Remover<'a> {
         }
         let problem =
             format!("is not all deleted: {} has a lease, or keeps being written", left[0].0.0);
-        Err(self.dest.occupied(problem))
+        Err(self.occupied(problem))
     }
 
     /// Removes the `record` of the markers that were `sent`. Guards and returns the keys of those that stall.
@@ -307,12 +240,12 @@ impl<'a> Remover<'a> {
         sent: Vec<(&SentMarker, Outcome)>,
         has_rival: bool,
     ) -> Result<BTreeSet<Path>> {
-        let may_repeat = self.dest.client.bucket.writes.may_repeat_requests();
+        let may_repeat = self.client.bucket.writes.may_repeat_requests();
         // If no other deleter has aborted a marker, its refusal may have been that of a gateway's repeat.
         let doubts_refusals = sent.iter().any(|(_, outcome)| *outcome == Outcome::Refused)
             && may_repeat
             && !has_rival
-            && self.dest.records_of_others(claim, Some(&record)).await?.is_empty();
+            && self.records_of_others(claim, Some(&record)).await?.is_empty();
         let (mut harmless, mut doubtful) = (Vec::new(), Vec::new());
         for (marker, outcome) in sent {
             match outcome {
@@ -323,18 +256,19 @@ impl<'a> Remover<'a> {
                 Outcome::Gone | Outcome::Unknown | Outcome::Refused => {}
             }
         }
-        self.dest.close_record(claim, record, &harmless, &doubtful).await
+        self.close_record(claim, record, &harmless, &doubtful).await
     }
 
     async fn plan_removal(
         &self,
+        deletes: Deletes<'_>,
         (key, expected): &Target<'_>,
         is_guarded: bool,
         was_gone: bool,
     ) -> Result<Removal> {
-        let (client, kind) = (&self.dest.client, self.dest.client.upload_kind());
+        let (client, kind) = (&self.client, self.client.upload_kind());
         let mut uploads = client.open_uploads(key).await?;
-        let (seen, is_unique) = match self.dest.look(key, *expected).await? {
+        let (seen, is_unique) = match self.look(key, *expected).await? {
             Found::Foreign => {
                 uploads.retain(|_| kind != UploadKind::Blocks);
                 return Ok(Removal { uploads, is_foreign: true, ..Removal::default() });
@@ -351,7 +285,7 @@ impl<'a> Remover<'a> {
         let mode = seen.as_ref().map_or(PutMode::Create, replacing);
         let needs_marker = match kind {
             _ if is_guarded => true,
-            UploadKind::Multipart => !is_unique && matches!(self.right, Right::ByVersion),
+            UploadKind::Multipart => !is_unique && matches!(deletes, Deletes::ByVersion),
             UploadKind::Blocks => !uploads.is_empty(),
             UploadKind::Copy => false,
         };
@@ -379,12 +313,17 @@ impl<'a> Remover<'a> {
         Ok(Removal { uploads, marker: Some(marker), sent, is_guarded, ..Removal::default() })
     }
 
-    async fn carry_out(&self, key: &Path, removal: &Removal) -> Result<Outcome> {
-        let client = &self.dest.client;
-        self.dest.client.abort(key, &removal.uploads).await?;
+    async fn carry_out(
+        &self,
+        deletes: Deletes<'_>,
+        key: &Path,
+        removal: &Removal,
+    ) -> Result<Outcome> {
+        let client = &self.client;
+        self.client.abort(key, &removal.uploads).await?;
         let Some((marker, mode)) = &removal.marker else {
             let is_gone = match &removal.version {
-                Some(version) => self.delete_version(key, version).await?,
+                Some(version) => self.delete_version(deletes, key, version).await?,
                 None => !removal.is_outdated,
             };
             return Ok(if is_gone { Outcome::Gone } else { Outcome::Unknown });
@@ -410,45 +349,47 @@ impl<'a> Remover<'a> {
         let is_gone = if removal.is_guarded {
             client.describe(key).await?.is_some_and(|(seen, _)| replacing(&seen) != *mode)
         } else {
-            self.delete_version(key, &version).await?
+            self.delete_version(deletes, key, &version).await?
         };
         Ok(if is_gone { Outcome::Gone } else { Outcome::InDoubt })
     }
 
-    /// Returns false if the store has found another version at `key`, or none.
-    async fn delete_version(&self, key: &Path, version: &UpdateVersion) -> Result<bool> {
-        let (bucket, attempts) = (&self.dest.client.bucket, AtomicUsize::new(0));
-        // A file that was put straight into the folder of an S3 gateway has no `ETag`.
-        let is_named =
-            matches!(self.right, Right::ByVersion) && version.e_tag.as_deref() != Some("");
-        let delete = || async {
-            attempts.fetch_add(1, SeqCst);
-            if_applied(
-                bucket.writes.delete(&bucket.key(key), Some(version).filter(|_| is_named)).await,
-            )
-        };
-        let outcome = self.dest.client.retry("delete", key, 0, delete).await;
-        if let Right::ByName(_, has_failed) = &self.right
-            && (attempts.into_inner() > 1 || outcome.as_ref().is_err_and(Error::is_transient))
-        {
-            has_failed.store(true, SeqCst);
-        }
-        Ok(outcome?.is_some())
-    }
-}
-
-impl Destination {
     /// Removes delete `markers`. Anyone may do so at any time, since no other object has their versions.
     /// None may be [guarded](super::guard).
     pub(super) async fn remove_markers(&self, markers: &[(Path, ObjectMeta)]) -> Result<()> {
         if markers.is_empty() || !self.deletes_by_version().await? {
             return Ok(());
         }
-        let remover = &Remover { dest: self, right: Right::ByVersion };
         let removals = each(markers, CONCURRENT_COMMIT_REQUESTS, |(key, seen)| async {
-            remover.delete_version(key, &version_of(seen)).await
+            self.delete_version(Deletes::ByVersion, key, &version_of(seen)).await
         });
         removals.await.map(drop)
+    }
+
+    /// Returns false if the store has found another version at `key`, or none.
+    async fn delete_version(
+        &self,
+        deletes: Deletes<'_>,
+        key: &Path,
+        version: &UpdateVersion,
+    ) -> Result<bool> {
+        let (bucket, attempts) = (&self.client.bucket, AtomicUsize::new(0));
+        // A file that was put straight into the folder of an S3 gateway has no `ETag`.
+        let is_named =
+            matches!(deletes, Deletes::ByVersion) && version.e_tag.as_deref() != Some("");
+        let delete = || async {
+            attempts.fetch_add(1, SeqCst);
+            if_applied(
+                bucket.writes.delete(&bucket.key(key), Some(version).filter(|_| is_named)).await,
+            )
+        };
+        let outcome = self.client.retry("delete", key, 0, delete).await;
+        if let Deletes::ByName(has_failed) = deletes
+            && (attempts.into_inner() > 1 || outcome.as_ref().is_err_and(Error::is_transient))
+        {
+            has_failed.store(true, SeqCst);
+        }
+        Ok(outcome?.is_some())
     }
 
     /// Refuses a DEST whose open uploads cannot be listed, since a deletion could not revoke them.

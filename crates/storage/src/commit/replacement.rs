@@ -7,10 +7,10 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Claim, Committed, Counts, Destination, Manifest, Staged, StoredCounts,
+    install::ChangeRecords,
     ownership::Expected,
     records::layout::{self, Revision},
     repository::OUTLINE,
-    transaction::{diff::Waiting, snapshot::Change},
 };
 use crate::{Result, VersionDigest};
 
@@ -63,27 +63,29 @@ impl Destination {
     /// What the complete update of `claim` would replace. Only a subprocess may call this, since it holds the
     /// keys of all changed files.
     pub async fn replacement(&self, claim: Claim) -> Result<Replacement> {
-        let Change { base, next, difference, .. } =
-            Change::read(self, Revision::of(claim), None).await?;
-        let mut old = RevisionFiles { provenance: base.provenance, ..Default::default() };
-        let mut new = RevisionFiles { provenance: next.provenance, ..Default::default() };
+        let records = self.change_records(Revision::of(claim)).await?;
+        let changes = self.changed_chunks(&records).await?;
+        let ChangeRecords { revision, base, update, old: contents, limits, provenance, .. } =
+            records;
+        let [mut old, mut new] =
+            provenance.map(|provenance| RevisionFiles { provenance, ..Default::default() });
 
         let waiting_in = |folder, file: Staged| {
             let stored = StoredFile::At(layout::staged(folder, &file).into(), Some(file.checksum));
             (file.key.strip_prefix(OUTLINE).unwrap_or(&file.key).to_owned(), stored)
         };
-        let Waiting { folder: outline, files } = difference.metadata;
-        new.metadata.extend(files.into_iter().map(|file| waiting_in(&outline, file)));
+        let outline = layout::metadata_staging(revision);
+        new.metadata.extend(update.metadata.into_iter().map(|file| waiting_in(&outline, file)));
         if self.repository().is_none() {
-            for Waiting { folder, files } in &difference.chunks {
+            for (folder, files) in &changes.chunks {
                 new.chunks.extend(files.iter().map(|file| waiting_in(folder, file.clone())));
             }
-            for (key, expected) in difference.old_files {
+            for (key, expected) in changes.replaced {
                 let Expected::File { checksum, .. } = expected else { continue };
-                old.chunks.insert(key.clone(), StoredFile::At(key, Some(checksum)));
+                old.chunks.insert(key.to_string(), StoredFile::At(key.into(), Some(checksum)));
             }
             let in_place = |key: String| (key.clone(), StoredFile::At(key, None));
-            old.metadata.extend(base.contents.objects.into_keys().map(in_place));
+            old.metadata.extend(contents.objects.into_keys().map(in_place));
         }
 
         let inputs_of = |_, read: Result<Committed>| {
@@ -92,7 +94,7 @@ impl Destination {
             let Manifest { label, counts, stored, versions, .. } = *own;
             Ok(Some(InputCounts { label, counts, absent_elements, stored, versions }))
         };
-        let old_inputs = self.map_manifests(base.revision, &base.limits, inputs_of).await?;
+        let old_inputs = self.map_manifests(base, &limits[0], inputs_of).await?;
         Ok(Replacement { old, new, old_inputs })
     }
 

@@ -7,7 +7,7 @@
 //!
 //! Revision 0 is what the first job and those that resume it write. Each update begins a revision with a
 //! plan, records and slots of its own. It [keeps](super::earlier) the manifests that still hold, and
-//! stages the files of the others. Readers see none of that until it is [installed](super::transaction).
+//! stages the files of the others. Readers see none of that until it is [installed](super::install).
 
 use std::collections::BTreeSet;
 
@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use super::{
     ANSWERS_VERSION, Claim, Destination, MetadataFormat, ResultMetadata, Staged,
     claim::MAX_DESCRIPTION_CHARS,
-    client::{each, listing::ListedChild},
+    client::listing::ListedChild,
     records::{
         contents::ResultContents,
         envelope,
@@ -62,7 +62,7 @@ pub(super) struct UpdateRecord {
     pub checked_base: Option<CheckedBase>,
     /// The revision's metadata and coordinates. The last is published after all others.
     pub metadata: Vec<Staged>,
-    /// [Copies](super::transaction::merge) of the base's documents that differ from those. 0.7.0 made none.
+    /// [Copies](super::edited_documents) of the base's documents that differ from those. 0.7.0 made none.
     #[serde(default)]
     pub replaced_documents: Option<Vec<Staged>>,
 }
@@ -208,12 +208,6 @@ impl Destination {
     /// Whether an edit has made `revision`.
     pub(super) async fn is_edit(&self, revision: Revision) -> Result<bool> {
         Ok(self.client.len(&layout::edit(revision)).await?.is_some())
-    }
-
-    /// Removes all files that wait for `revision`, so that no publisher can move one.
-    pub(super) async fn remove_staging(&self, revision: Revision) -> Result<()> {
-        let folders = [layout::metadata_staging(revision), layout::staging(revision)];
-        each(&folders, 2, |folder| self.client.remove_tree(folder)).await.map(drop)
     }
 
     /// The revision that has been committed in the place of `revision`.

@@ -72,17 +72,18 @@ impl Destination {
         Err(self.occupied("was not deleted: jobs keep running there\n  Try again later.".into()))
     }
 
-    /// Makes sure that no tombstone which has been sent for the claim `id` can still arrive.
-    pub(super) async fn revoke_tombstones(&self, id: u64) -> Result<()> {
+    /// Makes sure that no tombstone which has been sent for the claim `id` can still arrive. False if none
+    /// has been sent.
+    pub(super) async fn revoke_tombstones(&self, id: u64) -> Result<bool> {
         if self.client.is_file_system()
             || self.client.len(&layout::deletion_intent(id)).await?.is_none()
         {
-            return Ok(());
+            return Ok(false);
         }
-        match self.claim_record().await?.filter(|claim| claim.is_live(id)) {
-            Some(claim) => Box::pin(self.replace_claim(&claim, claim.clone())).await,
-            None => Ok(()),
+        if let Some(claim) = self.claim_record().await?.filter(|claim| claim.is_live(id)) {
+            Box::pin(self.replace_claim(&claim, claim.clone())).await?;
         }
+        Ok(true)
     }
 
     /// In a bucket, replaces the `live` claim by `record` with a new nonce, unless another process is first.

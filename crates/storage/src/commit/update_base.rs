@@ -1,4 +1,5 @@
-//! What an update must know of the result that it would replace, before it writes anything (journal 1740).
+//! What an update must know of the result that it would replace, before it writes anything (journal 1740),
+//! and the check at its commit that this still holds.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,12 +12,12 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{
     BOOKKEEPING, Destination, MetadataFormat, Staged,
     client::{CONCURRENT_COMMIT_REQUESTS, each, listing::ListedChild},
+    install::ChangeRecords,
     ownership::{Documents, Expected},
     records::layout::{self, Revision},
-    revision::History,
-    transaction::snapshot::Snapshot,
+    revision::{History, UpdateRecord},
 };
-use crate::Result;
+use crate::{Error, Result};
 
 /// How often DEST is read, since another update may be installed meanwhile.
 const MAX_LOOKS: usize = 4;
@@ -41,8 +42,8 @@ pub struct UpdateBase {
 /// Hashes of an [`UpdateBase`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CheckedBase {
-    pub(super) provenance: u64,
-    pub(super) documents: BTreeMap<String, u64>,
+    provenance: u64,
+    documents: BTreeMap<String, u64>,
 }
 
 impl UpdateBase {
@@ -57,6 +58,53 @@ impl UpdateBase {
 }
 
 impl Destination {
+    /// Fails if the update of `records` would drop what has come to its base since it was checked:
+    /// another update, an array or an attribute. The base has the documents that were `written`.
+    pub(super) async fn check_base_is_unchanged(
+        &self,
+        ChangeRecords { update, provenance: [old, new], .. }: &ChangeRecords,
+        written: &Documents<'_>,
+    ) -> Result<()> {
+        let Some(checked) = &update.checked_base else { return Ok(()) };
+        let changed = || Error::BaseChanged { dest: self.location().clone() };
+        if xxh3_64(old.as_bytes()) != checked.provenance && old != new {
+            return Err(changed());
+        }
+        // A repository merges what others have added as it commits.
+        if self.repository().is_some() {
+            return Ok(());
+        }
+        let new: &BTreeSet<_> =
+            &update.metadata.iter().map(|file| (&*file.key, file.checksum)).collect();
+        let all: Vec<_> = written.all().collect();
+        let checks = each(&all, CONCURRENT_COMMIT_REQUESTS, |&(key, expected)| async move {
+            let Expected::Document { len, .. } = expected else { return Ok(()) };
+            let now = self.client.read(&self.final_key(key)?, self.max_document_bytes(len)).await?;
+            let is_known =
+                |now| checked.documents.get(key) == Some(&now) || new.contains(&(key, now));
+            now.map(|bytes| xxh3_64(&bytes)).is_none_or(is_known).then_some(()).ok_or_else(changed)
+        });
+        let (nodes, documents) = join!(self.check_has_no_other_nodes(written, &[]), checks);
+        nodes.and(documents.map(drop))
+    }
+
+    /// Refuses to finish the interrupted `update` that makes `revision` while the result has an array that
+    /// another program has added since (journal 3400). The base has the documents that were `written`.
+    pub(super) async fn check_may_be_finished(
+        &self,
+        revision: Revision,
+        update: &UpdateRecord,
+        written: &Documents<'_>,
+    ) -> Result<()> {
+        // An edit checks no base, and nor did an update of 0.7.0.
+        let is_update = update.checked_base.is_some()
+            || update.answers_version == 0 && !self.is_edit(revision).await?;
+        if !is_update || self.repository().is_some() {
+            return Ok(());
+        }
+        self.check_has_no_other_nodes(written, &update.metadata).await
+    }
+
     /// The newest committed revision. Refuses one to which another program has added
     /// data, which an update would hide or mislabel. Writes nothing.
     ///
@@ -96,13 +144,15 @@ impl Destination {
         revision: Revision,
         format: &dyn MetadataFormat,
     ) -> Result<UpdateBase> {
-        let Snapshot { contents, provenance, .. } = Snapshot::read(self, revision).await?;
+        let mut contents = self.contents_of_other(revision).await?;
+        let provenance = std::mem::take(&mut contents.provenance);
         if provenance.is_empty() {
             return Ok(UpdateBase::default());
         }
         if self.repository().is_some() {
             return Ok(UpdateBase { provenance, ..UpdateBase::default() });
         }
+        let contents = contents.into_recorded();
         let (written, mut staged) = (Documents::new(&contents, format), BTreeMap::new());
         if history.incoming == Some(revision) {
             staged = self.staged_metadata(revision).await?;
@@ -159,7 +209,7 @@ impl Destination {
 
     /// Refuses a result in whose groups lies an array or a group that was not `written`, and is not among
     /// the `incoming` documents.
-    pub(super) async fn check_has_no_other_nodes(
+    async fn check_has_no_other_nodes(
         &self,
         written: &Documents<'_>,
         incoming: &[Staged],

@@ -74,3 +74,24 @@ impl OpenRoot {
         exchanged
     }
 }
+
+#[test]
+fn a_rename_replaces_only_the_file_that_was_seen() -> io::Result<()> {
+    use object_store::{RenameOptions, RenameTargetMode};
+    let folder = tempfile::tempdir()?;
+    let (root, key) =
+        (OpenRoot::open(folder.path(), super::Links::Refuse)?, folder.path().join("key"));
+    for (theirs, left) in [(Some("theirs"), "theirs"), (None, "new")] {
+        root.replace("key", "old".into())?;
+        root.replace("staged", "new".into())?;
+        let e_tag = e_tag_of(&root.find("key")?)?.unwrap();
+        theirs.map(|text| root.replace("key", text.into())).transpose()?;
+        let mut options = RenameOptions::new().with_target_mode(RenameTargetMode::Overwrite);
+        options.extensions.insert(IfUnchanged { e_tag, link: "link".into() });
+
+        assert_eq!(root.rename("staged", "key", &options).is_ok(), theirs.is_none());
+        assert_eq!(std::fs::read_to_string(&key)?, left);
+        assert_eq!(folder.path().read_dir()?.count(), 1 + usize::from(theirs.is_some()));
+    }
+    Ok(())
+}

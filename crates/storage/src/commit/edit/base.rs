@@ -7,7 +7,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{CONCURRENT_READS, Patch};
 use crate::{
-    BOOKKEEPING, Destination, Error, MetadataFormat, Result, Sha256, Staged,
+    BOOKKEEPING, Committed, Destination, Error, MetadataFormat, Result, Sha256, Staged,
     commit::{
         client::{CONCURRENT_COMMIT_REQUESTS, each},
         ownership::{Documents, Expected, Found},
@@ -16,7 +16,6 @@ use crate::{
             expected_object::ExpectedObject,
             layout::{self, Revision},
         },
-        transaction::snapshot::Snapshot,
     },
 };
 
@@ -66,15 +65,17 @@ impl Recorded {
 impl Destination {
     pub(super) async fn recorded(&self, revision: Revision) -> Result<Recorded> {
         let key = layout::edit(revision);
-        let (snapshot, record) =
-            futures::try_join!(Snapshot::read(self, revision), self.client.read(&key, u64::MAX))?;
-        let manifests = snapshot.map_all(self, |own| own.manifest.files).await?;
+        let (contents, record) =
+            futures::try_join!(self.contents_of_other(revision), self.client.read(&key, u64::MAX))?;
+        let files = |_, read: Result<Committed>| read.map(|own| Some(own.manifest.files));
+        let manifests = self.map_manifests(revision, &contents.limits, files).await?;
+        self.check_has_all(revision, manifests.len(), &contents.limits).await?;
         let chunks = manifests.into_iter().flatten().filter(|file| !file.is_intermediate());
         let chunks = chunks.map(|file| (file.key.clone(), file)).collect();
         // Gridshift 0.7.0 left this record empty.
         let record = record.filter(|bytes| !bytes.is_empty());
         let replaced = record.map_or(Ok(Vec::new()), |bytes| self.client.decode(&key, &bytes))?;
-        Ok(Recorded { revision, metadata: snapshot.contents, chunks, replaced })
+        Ok(Recorded { revision, metadata: contents.into_recorded(), chunks, replaced })
     }
 
     /// Whether those of the objects that `patch` was made from which are `wanted` still have the same bytes.
@@ -178,10 +179,64 @@ impl Destination {
         revision: Revision,
         format: &dyn MetadataFormat,
     ) -> Result<bool> {
-        let snapshot = Snapshot::read(self, revision).await?;
-        let documents = snapshot.documents(format);
+        let contents = self.contents_of_other(revision).await?.into_recorded();
+        let documents = Documents::new(&contents, format);
         let mut targets = documents.targets(self)?;
         targets.retain(|(_, expected)| matches!(expected, Expected::Document { .. }));
         Ok(self.first_foreign(&targets).await?.is_some())
+    }
+
+    /// Whether another program has written where the committed edit `revision` has yet to be installed. In the
+    /// store of a guest, removing a chunk is such a write: Zarr stores no chunk that holds only missing values.
+    pub(super) async fn is_overtaken(
+        &self,
+        revision: Revision,
+        is_guest: bool,
+        format: &dyn MetadataFormat,
+    ) -> Result<bool> {
+        let update = self.update_record(revision).await?;
+        let base = Revision { number: update.base, ..revision };
+        let (old, new) = &futures::try_join!(self.recorded(base), self.recorded(revision))?;
+        let documents = &Documents::new(&old.metadata, format);
+        let changed = new.chunks.values().filter(|file| old.hash(&file.key) != Some(file.checksum));
+        // New documents are compared by their bytes: the same append by another program means the same.
+        let files: Vec<_> = update.metadata.iter().chain(changed).collect();
+        let overtaken = each(&files, CONCURRENT_READS, |&file| async move {
+            let (path, before) = (self.final_key(&file.key)?, old.expected(&file.key, documents));
+            if path == layout::marker() {
+                return Ok(false);
+            }
+            // Another process may be installing the edit, so the new file is looked for last.
+            for expected in [before, Some(Expected::of(file, None))] {
+                let Some(expected) = expected else { continue };
+                match self.look(&path, expected).await? {
+                    Found::Foreign => {}
+                    Found::Nothing => return Ok(is_guest && before.is_some()),
+                    _ => return Ok(false),
+                }
+            }
+            Ok(true)
+        });
+        let mut is_overtaken = overtaken.await?.contains(&true);
+        for file in update.metadata.iter().filter(|file| format.lists_nodes(&file.key)) {
+            is_overtaken = is_overtaken || self.would_hide_a_node(revision, file, format).await?;
+        }
+        // The files may be those of a later edit.
+        self.check_revision(revision).await.map(|()| is_overtaken)
+    }
+
+    /// Whether the document `new` of `revision` lacks a node that has been added since (journal 3030).
+    async fn would_hide_a_node(
+        &self,
+        revision: Revision,
+        new: &Staged,
+        format: &dyn MetadataFormat,
+    ) -> Result<bool> {
+        let key = self.final_key(&new.key)?;
+        let staged = layout::staged(&layout::metadata_staging(revision), new);
+        let standing = self.client.read(&key, u64::MAX).await?;
+        // A document that has left its staging has been published.
+        let both = standing.zip(self.client.read(&staged, new.len).await?);
+        Ok(both.is_some_and(|(standing, ours)| format.hides(&new.key, &standing, &ours)))
     }
 }

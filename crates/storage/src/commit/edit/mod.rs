@@ -22,15 +22,11 @@ use super::{
     Claim, Destination, KeptFrom, Manifest, ManifestLimits, MetadataFormat, ResultFile,
     ResultMetadata, Slot, Staged,
     client::{CONCURRENT_COMMIT_REQUESTS, each},
+    masking::ValuesLeft,
     records::{
         envelope,
         expected_object::ExpectedObject,
         layout::{self, Revision},
-    },
-    transaction::{
-        Transaction,
-        give_up::ValuesLeft,
-        snapshot::{Change, Snapshot},
     },
 };
 use crate::{Error, Fence, Result};
@@ -95,8 +91,9 @@ impl Destination {
     /// deletion that has not begun.
     pub async fn exclude_deletion(&self) -> Result<()> {
         let mut claim = self.claim_record().await;
-        if let Ok(Some(record)) = &claim {
-            self.revoke_tombstones(record.id).await?;
+        if let Ok(Some(record)) = &claim
+            && self.revoke_tombstones(record.id).await?
+        {
             claim = self.claim_record().await;
         }
         match claim {
@@ -160,16 +157,13 @@ impl Destination {
     ) -> Result<Option<GivenUp>> {
         if self.client.len(&layout::installed(revision)).await?.is_none()
             && self.is_edit(revision).await?
+            && (unwanted == Some(&version_of(revision))
+                || Box::pin(self.is_overtaken(revision, is_guest, format)).await?)
         {
-            let change = Box::pin(Change::read(self, revision, None)).await?;
-            let edit = Transaction::new(self, &change, format);
-            if unwanted == Some(&version_of(revision))
-                || Box::pin(edit.is_overtaken(is_guest)).await?
-            {
-                let values = Box::pin(edit.unmask(is_guest)).await?;
-                if self.hand_over(revision).await? {
-                    return Ok(Some(GivenUp { description: change.update.description, values }));
-                }
+            let records = self.change_records(revision).await?;
+            let values = Box::pin(self.unmask(&records, is_guest, format)).await?;
+            if self.hand_over(revision).await? {
+                return Ok(Some(GivenUp { description: records.update.description, values }));
             }
         }
         Box::pin(self.install(revision, None, format)).await.map(|()| None)
@@ -193,8 +187,11 @@ impl Destination {
 
     /// Whether every sub-shuffle of `revision` has committed. Publishes those that a killed job has not.
     async fn is_published(&self, revision: Revision, format: &dyn MetadataFormat) -> Result<bool> {
-        let snapshot = Snapshot::read(self, revision).await?;
-        let Some(all) = snapshot.map_complete(self, |own| own).await? else { return Ok(false) };
+        let limits = self.contents_of_other(revision).await?.limits;
+        let all = self.map_manifests(revision, &limits, |_, read| read.map(Some)).await?;
+        if all.is_empty() || all.len() as u64 != limits.sub_shuffles {
+            return Ok(false);
+        }
         let published = each(&all, 8, |committed| async move {
             let outcome = self.publish(committed).await;
             let Err(Error::Collision { .. } | Error::DamagedResult { .. }) = outcome else {

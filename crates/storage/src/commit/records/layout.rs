@@ -219,7 +219,7 @@ pub(crate) fn edit(revision: Revision) -> Path {
     revision.folder().join("edit")
 }
 
-/// Names the writer of the [markers](crate::commit::transaction::masks) of `revision`, if it has any.
+/// Names the writer of the [markers](crate::commit::masking) of `revision`, if it has any.
 pub(crate) fn masks(revision: Revision) -> Path {
     revision.folder().join("masks")
 }

@@ -48,7 +48,7 @@ type Batch = Vec<(Path, RecordedUpload)>;
 #[derive(Clone, Copy)]
 pub(crate) struct Publisher {
     pub revision: Revision,
-    /// Whether the files are [markers](crate::commit::transaction::masks).
+    /// Whether the files are [markers](crate::commit::masking).
     pub masks: bool,
     /// Whether the last file may appear only if all others have. They must fit in one batch.
     pub last_waits: bool,

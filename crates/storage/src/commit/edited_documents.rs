@@ -5,21 +5,20 @@
 
 use std::collections::BTreeMap;
 
+use object_store::path::Path;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::Transaction;
-use crate::{
-    Destination, Error, Result, ResultFile, Staged,
-    commit::{
-        client::{CONCURRENT_COMMIT_REQUESTS, each},
-        ownership::{Expected, Found},
-        publish::Replacing,
-        records::{
-            expected_object::ExpectedObject,
-            layout::{self, Revision},
-        },
+use super::{
+    Destination, ResultFile, Staged,
+    client::{CONCURRENT_COMMIT_REQUESTS, each},
+    ownership::{Documents, Expected, Found},
+    publish::Replacing,
+    records::{
+        expected_object::ExpectedObject,
+        layout::{self, Revision},
     },
 };
+use crate::{Error, Result};
 
 /// How often documents are merged, if a user keeps changing them.
 const MAX_MERGES: usize = 8;
@@ -28,7 +27,7 @@ const PARSED_GROWTH: u64 = 16;
 
 impl Destination {
     /// Stages a copy of each document of the revision `base` that differs from its `new` one.
-    pub(in crate::commit) async fn copy_replaced_documents(
+    pub(super) async fn copy_replaced_documents(
         &self,
         revision: Revision,
         base: u32,
@@ -55,24 +54,26 @@ impl Destination {
         });
         Ok(Some(copies.await?.into_iter().flatten().collect()))
     }
-}
 
-impl Transaction<'_> {
-    /// Publishes the revision's `documents`, the last after all others.
-    pub(super) async fn put_documents(&self, documents: &[Staged]) -> Result<()> {
-        let dest = self.dest;
-        let Some(copies) = &self.update.replaced_documents else {
-            let old = self.replaced_by(documents)?;
-            return dest.publish_metadata(self.revision, documents, Replacing::Files(&old)).await;
+    /// Publishes the `documents` of `revision`, the last after all others, in the place of what it has `replaced`.
+    pub(super) async fn publish_merged(
+        &self,
+        revision: Revision,
+        (documents, copies): (&[Staged], Option<&[Staged]>),
+        replaced: &BTreeMap<Path, Expected<'_>>,
+        written: &Documents<'_>,
+    ) -> Result<()> {
+        let Some(copies) = copies else {
+            return self.publish_metadata(revision, documents, Replacing::Files(replaced)).await;
         };
         let copies: &BTreeMap<_, _> = &copies.iter().map(|copy| (&copy.key, copy)).collect();
         let publish = || async {
             let steps = each(documents, CONCURRENT_COMMIT_REQUESTS, |file| async move {
-                let key = dest.final_key(&file.key)?;
-                let step = match self.old(&file.key) {
+                let key = self.final_key(&file.key)?;
+                let step = match replaced.get(&key).copied() {
                     Some(old @ Expected::Document { .. }) => {
                         let files = [copies.get(&file.key).copied().unwrap_or(file), file];
-                        Box::pin(self.merged(files, old)).await?
+                        Box::pin(self.merged(revision, files, old, written)).await?
                     }
                     old => Some((file.clone(), old)),
                 };
@@ -80,7 +81,7 @@ impl Transaction<'_> {
             });
             let (files, old): (Vec<_>, Vec<_>) = steps.await?.into_iter().flatten().unzip();
             let old = old.into_iter().flatten().collect();
-            dest.publish_metadata(self.revision, &files, Replacing::Files(&old)).await
+            self.publish_metadata(revision, &files, Replacing::Files(&old)).await
         };
         let mut outcome = publish().await;
         for _ in 1..MAX_MERGES {
@@ -95,32 +96,33 @@ impl Transaction<'_> {
     /// is in place. Its key held the `copy` as the revision began, which meant what `old` does.
     async fn merged<'a>(
         &self,
+        revision: Revision,
         [copy, new]: [&Staged; 2],
         old: Expected<'a>,
+        written: &Documents<'_>,
     ) -> Result<Option<(Staged, Option<Expected<'a>>)>> {
-        let (dest, revision, written) = (self.dest, self.revision, &self.new_documents);
-        let (key, folder) = (dest.final_key(&new.key)?, layout::metadata_staging(revision));
-        let Found::Own(seen) = dest.look(&key, old).await? else {
+        let (key, folder) = (self.final_key(&new.key)?, layout::metadata_staging(revision));
+        let Found::Own(seen) = self.look(&key, old).await? else {
             let is_in_place = match written.expected(&new.key) {
-                Some(own) => matches!(dest.look(&key, own).await?, Found::Own(_)),
+                Some(own) => matches!(self.look(&key, own).await?, Found::Own(_)),
                 None => false,
             };
             if is_in_place {
-                return dest.client.durable_len(&key).await.map(|_| None);
+                return self.client.durable_len(&key).await.map(|_| None);
             }
             return Ok(Some((new.clone(), Some(old))));
         };
-        let changed = || Error::Collision { object: dest.client.name(&key) };
-        let checksum = dest.client.checksum_of_version(&key, &seen).await?.ok_or_else(changed)?;
+        let changed = || Error::Collision { object: self.client.name(&key) };
+        let checksum = self.client.checksum_of_version(&key, &seen).await?.ok_or_else(changed)?;
         let exact = Some(Expected::File { len: seen.size, checksum, identity: None });
         if [copy.checksum, new.checksum].contains(&checksum) {
             return Ok(Some((new.clone(), exact)));
         }
-        let _room = dest.closing.reserve(PARSED_GROWTH * 3 * seen.size).await;
-        let max_bytes = dest.max_document_bytes(seen.size);
-        let read = async |file| dest.client.read(&layout::staged(&folder, file), max_bytes).await;
+        let _room = self.closing.reserve(PARSED_GROWTH * 3 * seen.size).await;
+        let max_bytes = self.max_document_bytes(seen.size);
+        let read = async |file| self.client.read(&layout::staged(&folder, file), max_bytes).await;
         let edited =
-            dest.client.read_version(&key, &seen, 0..seen.size).await?.ok_or_else(changed)?;
+            self.client.read_version(&key, &seen, 0..seen.size).await?.ok_or_else(changed)?;
         // A document that has left its staging has been published, and then edited.
         let (Some(base), Some(ours)) = (read(copy).await?, read(new).await?) else {
             return Ok(None);
@@ -130,7 +132,7 @@ impl Transaction<'_> {
             return Ok(None);
         }
         let merged = ResultFile::new(&new.key, merged);
-        let staged = dest.stage_in(&folder, rand::random(), merged).await?;
-        dest.check_revision(revision).await.map(|()| Some((staged, exact)))
+        let staged = self.stage_in(&folder, rand::random(), merged).await?;
+        self.check_revision(revision).await.map(|()| Some((staged, exact)))
     }
 }
