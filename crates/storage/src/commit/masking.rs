@@ -177,8 +177,11 @@ impl Destination {
         // Another installer's marker may still be on its way: to an exchange, or to a server that ignores its
         // condition.
         if self.client.is_file_system() {
-            let links =
-                self.client.first_keys(folder, DELETE_BATCH, layout::is_exchange_link).await?;
+            let as_link = |child| match child {
+                ListedChild::Object { key, .. } => Some(key).filter(layout::is_exchange_link),
+                ListedChild::Folder(_) => None,
+            };
+            let links = self.client.list(folder, DELETE_BATCH as u64, as_link).await?;
             return if links.is_empty() { Ok(()) } else { self.client.remove(folder, links).await };
         }
         self.revoke_uploads(revision.claim).await
