@@ -436,7 +436,13 @@ MUTANTS = {
     ),
     "a-late-tombstone-is-not-revoked": Mutant(
         ("dest_sweep", "a_killed_deletion"),
-        [("storage/src/commit/tombstone.rs", "if !claim.is_guest {", "if !claim.is_guest && !ON {")],
+        [
+            (
+                "storage/src/commit/tombstone.rs",
+                "if !claim.is_guest {",
+                "if !claim.is_guest && !ON {",
+            )
+        ],
     ),
     "a-longer-shape-comes-before-its-labels": Mutant(
         ("dest_sweep", "a_killed_update"),
