@@ -3,7 +3,7 @@
 Subsystem: Deleting and overwriting
 
 **The problem.** A deletion begins by replacing one version of the claim with a tombstone. If it is killed with that write on its way, the result is still sound. A resume, an update, an edit and the overwrite of a repository all keep the claim, so the write still matches after they have reported success. Gridshift then calls the confirmed result partly deleted, and advises finishing that.
-The sweep found it for a repository's overwrite ([3981](bugs/3981-what-the-sweep-of-dest-found.md)). The other four follow from the code.
+The sweep found it for a repository's overwrite ([3981](bugs/3981-what-the-sweep-of-dest-found.md)). A test shows all five kinds of write on 0.8.0.
 
 | Option | Verdict |
 |---|---|
@@ -23,4 +23,4 @@ After a killed deletion, each later write renews the claim, and a Dataset that w
 
 **Not covered.** The killed deletion of 0.8.0, which records no intent. A commit of Icechunk's own package, which knows no claim. On a file system a killed process sends no late rename.
 
-**Tests.** All 746 cases of `delete/icechunk/s3` pass, and the planted bug `a-late-tombstone-is-not-revoked` leaves out the intent. `test_the_tombstone_of_a_killed_deletion_spares_a_later_write` has the five kinds of write.
+**Tests.** All 724 cases of `delete/icechunk/s3` pass, and the planted bug `a-late-tombstone-is-not-revoked` leaves out the intent. `test_the_tombstone_of_a_killed_deletion_spares_a_later_write` has the five kinds of write.

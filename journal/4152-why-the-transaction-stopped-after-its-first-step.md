@@ -53,6 +53,8 @@ Requests and round trips, from `make simulate SEEDS='dest --costs'`. The counts 
 
 A repository's edits pay two round trips for [4150](4150-a-writer-revokes-a-late-tombstone.md). Without the first run's changes and without the third and fifth rows above, an update took 197 and an append 119.
 
+All 28,096 cases of these operations on S3 keep every promise, but for eight that meet the known bugs of [3981](bugs/3981-what-the-sweep-of-dest-found.md). So do one in 40 on the other stores.
+
 **A wrong guess.** I first deleted coordinates in one batch with the chunks, for 78 round trips. A test of two deleters failed: a killed one can leave its whole batch guarded, and a guarded coordinate refuses every later result with the same labels, where a guarded chunk refuses only the same values. Coordinates have their own stage again.
 
 **What is left in an update,** roughly: 25 round trips to plan and accept it, 35 for the job and its end, 35 for two comparisons in subprocesses that read one document after another, and 80 to install.
