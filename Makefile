@@ -230,7 +230,7 @@ FUZZ_DIR ?= $(abspath target/fuzz)
 FUZZ_CFLAGS := -fsanitize=address,fuzzer-no-link
 # For libFuzzer. Its entropic schedule, its leak checks and its look-ups of function names are slow (journal 175).
 FUZZ_FLAGS ?= -entropic=0 -detect_leaks=0 -print_funcs=0 -print_final_stats=1
-FUZZ_TARGETS := $(addprefix formats/zarr::read::chunks::fuzz::,blosc chunks shard_indexes codec_chains) \
+FUZZ_TARGETS := $(addprefix formats/zarr::read::chunks::fuzz::,blosc block_tables chunks shard_indexes codec_chains) \
 	formats/codec::grib::fuzz::fields formats/virtual_zarr::fuzz::tables \
 	$(addprefix formats/fuzz::planning::,netcdf_classic netcdf_hdf5 grib kerchunk_json kerchunk_parquet icechunk_repository zipped globs plans expressions times) \
 	formats/references::fuzz::chunk_indexes formats/zarr::read::fuzz::metadata formats/zarr::write::fuzz::records \

@@ -54,6 +54,17 @@ impl ChunkKey {
         Self([self.0[0], hash.finish() as u64])
     }
 
+    /// The key of the bytes that were fetched for the `part` of this chunk. A holder of those does not
+    /// count as holding the chunk.
+    #[must_use]
+    pub fn of_part(self, part: &[u8]) -> Self {
+        let mut hash = Sha256::default();
+        hash.update(b"part");
+        hash.update(self.0.map(u64::to_le_bytes).as_flattened());
+        hash.update(part);
+        hash.finish().into()
+    }
+
     /// The keys of this chunk, however it is decoded.
     pub(crate) fn in_any_decoding(self) -> RangeInclusive<Self> {
         Self([self.0[0], 0])..=Self([self.0[0], u64::MAX])

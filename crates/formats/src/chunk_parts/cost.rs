@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 
 /// S3 allows a prefix 5,500 requests a second, and a small server spends a millisecond on each. Both
 /// send at least this much in the time of one request (journal 4110).
-const STORE_REQUEST_BYTES: u64 = 256 << 10;
+pub(super) const STORE_REQUEST_BYTES: u64 = 256 << 10;
 /// One more read of an open file takes about as long as copying this much.
 const FILE_REQUEST_BYTES: u64 = 16 << 10;
 

@@ -12,7 +12,7 @@ use super::{
     record::{self, trailer_bytes},
 };
 use crate::{
-    Error, FetchedChunk, Result,
+    ChunkForm, Error, FetchedChunk, Result,
     codec::{CodecPipeline, Head, PartCodecs, PartTable, max_parts},
 };
 
@@ -56,13 +56,6 @@ struct Request {
     to: u64,
 }
 
-/// What became of an attempt to fetch parts.
-enum PartsOutcome {
-    Fetched(FetchedChunk),
-    MustBeWhole,
-    RangeRefused,
-}
-
 impl<'a> ChunkFetch<'a> {
     /// Fills `into` with what [`decode`](super::decode) needs. Without `into`, only learns the version
     /// that a fetch would return, and whether the chunk is there.
@@ -71,16 +64,17 @@ impl<'a> ChunkFetch<'a> {
             assert!(!self.selection.is_clipped(), "only a chunk with parts is clipped");
             return self.whole(into).await;
         };
-        let mut is_refused = false;
-        if self.selection.is_clipped() || into.is_some() && self.do_parts_pay(parts) {
-            match Box::pin(self.in_parts(parts, into.as_deref_mut())).await? {
-                PartsOutcome::Fetched(chunk) => return Ok(chunk),
-                PartsOutcome::MustBeWhole => {}
-                PartsOutcome::RangeRefused => is_refused = true,
+        let (is_clipped, mut has_failed) = (self.selection.is_clipped(), false);
+        if is_clipped || into.is_some() && self.do_parts_pay(parts) {
+            match Box::pin(self.in_parts(parts, into.as_deref_mut())).await {
+                Ok(Some(chunk)) => return Ok(chunk),
+                Err(error) if is_clipped || error.is_transient() => return Err(error),
+                // A web server may serve whole objects only. Otherwise the whole chunk fails too.
+                outcome => has_failed = outcome.is_err(),
             }
         }
         let chunk = self.whole(into).await?;
-        self.last.0.lock().refuses_ranges |= is_refused;
+        self.last.0.lock().refuses_ranges |= has_failed;
         Ok(chunk)
     }
 
@@ -131,7 +125,7 @@ impl<'a> ChunkFetch<'a> {
         let Some(body) = self.checked(objects.get(key, span).await?)? else {
             return Ok(FetchedChunk::stored(Version::ABSENT, None));
         };
-        let (stored_bytes, mut len) = (body.len, body.len as usize);
+        let (stored_bytes, len) = (body.len, body.len as usize);
         let fits = codecs.check_stored_len(stored_bytes, self.chunk_bytes());
         let Some(into) = into else {
             // A file of the wrong length may be vast. It is never read, so no hash of it can match.
@@ -140,23 +134,19 @@ impl<'a> ChunkFetch<'a> {
         };
         fits.map_err(self.corrupt)?;
         let version = body.read_into(&mut into[..len]).await?;
-        if let Some(parts) = codecs.parts() {
-            if !selection.is_all {
-                let head = parts.read_head(&into[..len], stored_bytes, selection.chunk.elements());
-                self.remember(
-                    parts,
-                    head.ok().filter(|_| !version.is_recent()).as_ref(),
-                    stored_bytes,
-                );
-            }
-            if !codecs.is_in_place() {
-                len = record::finish(into, std::slice::from_ref(&(0..stored_bytes)), stored_bytes);
-            }
+        if let Some(parts) = codecs.parts().filter(|_| !selection.is_all) {
+            let head = parts.read_head(&into[..len], stored_bytes, selection.chunk.elements());
+            self.remember(parts, head.ok().filter(|_| !version.is_recent()).as_ref(), stored_bytes);
         }
-        Ok(FetchedChunk::stored(version, Some(len)))
+        Ok(FetchedChunk::stored(version, Some(record::finish_whole(codecs, into, len))))
     }
 
-    async fn in_parts(&self, parts: &PartCodecs, into: Option<&mut [u8]>) -> Result<PartsOutcome> {
+    /// `None` if the chunk must be fetched whole, which a clipped one never is.
+    async fn in_parts(
+        &self,
+        parts: &PartCodecs,
+        into: Option<&mut [u8]>,
+    ) -> Result<Option<FetchedChunk>> {
         let (is_clipped, elements) = (self.selection.is_clipped(), self.selection.chunk.elements());
         let (reads, into) = (into.is_some(), into.unwrap_or_default());
         // Without a head the ranges are known already, so the first of them tells the version.
@@ -165,28 +155,22 @@ impl<'a> ChunkFetch<'a> {
             .flatten();
         let first = match requests.as_deref() {
             Some([first, ..]) => first.stored.clone(),
-            None if !is_clipped && !parts.has_head() => return Ok(PartsOutcome::MustBeWhole),
+            None if !is_clipped && !parts.has_head() => return Ok(None),
             _ => 0..parts.usual_head_bytes(elements).max(self.last.0.lock().head_bytes) as u64,
         };
         let Range { start, end } = self.place.cloned().unwrap_or(0..u64::MAX);
         let [from, to] = [first.start, first.end].map(|at| start.saturating_add(at).min(end));
-        let body = match self.objects.get(self.key, ByteSpan::Range(from..to)).await {
-            // A web server may serve whole objects only, and a short object has no such range.
-            Err(error) if !(is_clipped || error.is_transient() || error.is_denial()) => {
-                return Ok(PartsOutcome::RangeRefused);
-            }
-            body => self.checked(body?)?,
-        };
+        let body = self.checked(self.objects.get(self.key, ByteSpan::Range(from..to)).await?)?;
         let Some(body) = body else {
-            return Ok(PartsOutcome::Fetched(FetchedChunk::stored(Version::ABSENT, None)));
+            return Ok(Some(FetchedChunk::stored(Version::ABSENT, None)));
         };
         let (mut version, stored_bytes) =
             (body.version, length(&(start..end.min(body.object_bytes))));
         if version.is_recent() && !is_clipped {
-            return Ok(PartsOutcome::MustBeWhole);
+            return Ok(None);
         }
         if !reads && !version.is_recent() {
-            return Ok(PartsOutcome::Fetched(FetchedChunk::stored(version, Some(0))));
+            return Ok(Some(FetchedChunk::stored(version, Some(0))));
         }
         self.codecs.check_stored_len(stored_bytes, self.chunk_bytes()).map_err(self.corrupt)?;
         let object = body.keep_open()?;
@@ -200,13 +184,13 @@ impl<'a> ChunkFetch<'a> {
         let table = match found {
             Head::Table(table) => table,
             _ if is_clipped => return Err((self.corrupt)(NO_PARTS.into())),
-            _ => return Ok(PartsOutcome::MustBeWhole),
+            _ => return Ok(None),
         };
         if reads && parts.has_head() {
             requests = self.requests(parts, &table, into.len());
         }
         if requests.is_none() && !is_clipped {
-            return Ok(PartsOutcome::MustBeWhole);
+            return Ok(None);
         }
 
         // If they do not fit, nothing is fetched, and the decoder finds that it lacks parts.
@@ -230,7 +214,9 @@ impl<'a> ChunkFetch<'a> {
             let ranges = head.into_iter().chain(requests.into_iter().map(|request| request.stored));
             record::finish(into, &ranges.collect::<Vec<_>>(), stored_bytes)
         };
-        Ok(PartsOutcome::Fetched(FetchedChunk::stored(version, Some(len))))
+        let form =
+            if self.selection.wants_all_held() { ChunkForm::Stored } else { ChunkForm::Part };
+        Ok(Some(FetchedChunk { version, len: Some(len), form }))
     }
 
     /// At least the head of the chunk at `place`, of which `body` is the start.

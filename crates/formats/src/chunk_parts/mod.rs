@@ -17,6 +17,7 @@
 mod cost;
 mod decode;
 mod fetch;
+mod neighbours;
 mod record;
 mod selection;
 
@@ -24,5 +25,6 @@ pub(crate) use self::{
     cost::LastChunk,
     decode::{Decoded, decode, decode_memory},
     fetch::{ChunkFetch, fetch_heap_bytes},
+    neighbours::{ChunkPlace, Neighbours},
     selection::ChunkSelection,
 };

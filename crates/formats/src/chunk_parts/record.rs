@@ -10,6 +10,8 @@ use std::ops::Range;
 
 use gridshift_grid::index::length;
 
+use crate::codec::CodecPipeline;
+
 /// The length of the trailer of a record with so many `ranges`.
 pub(super) const fn trailer_bytes(ranges: u64) -> u64 {
     16 * (ranges + 1)
@@ -24,6 +26,15 @@ pub(super) fn finish(buffer: &mut [u8], ranges: &[Range<u64>], stored_bytes: u64
     let trailer = &mut buffer[len..][..trailer_bytes(ranges.len() as u64) as usize];
     trailer.as_chunks_mut().0.iter_mut().zip(numbers).for_each(|(to, own)| *to = own.to_le_bytes());
     len + trailer.len()
+}
+
+/// Makes a record of the whole chunk of `len` bytes that `buffer` begins with, if its `codecs` expect one.
+/// Returns the length of what the buffer then holds.
+pub(super) fn finish_whole(codecs: &CodecPipeline, buffer: &mut [u8], len: usize) -> usize {
+    if codecs.parts().is_none() || codecs.is_in_place() {
+        return len;
+    }
+    finish(buffer, std::slice::from_ref(&(0..len as u64)), len as u64)
 }
 
 /// Some ranges of a stored chunk.

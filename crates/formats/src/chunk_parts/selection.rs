@@ -73,6 +73,11 @@ impl ChunkSelection {
         self.chunk != self.held
     }
 
+    /// Whether every held element is wanted.
+    pub fn wants_all_held(&self) -> bool {
+        self.wanted == Wanted::from(&self.held)
+    }
+
     /// The selection of all held elements.
     pub fn all_held(&self) -> Self {
         Self::new(self.chunk.clone(), &self.held, &Wanted::ALL, &[])

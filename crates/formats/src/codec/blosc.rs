@@ -19,6 +19,7 @@ use super::{
     BytesDecoder, DecodeContext, Decompressors, PartCodec,
     blosc_blocks::BlockTable,
     decompress::{DECOMPRESSOR_BYTES, block_compressor_bound},
+    parts::Container,
     shuffle::unshuffle,
     too_long,
 };
@@ -88,7 +89,7 @@ impl BytesDecoder for Blosc {
     }
 
     fn part_codec(&self) -> Option<PartCodec> {
-        Some(PartCodec::Blosc(*self))
+        Some(PartCodec::Container(Container::Blosc(*self)))
     }
 
     fn decode(&self, stored: &[u8], into: &mut [u8], context: DecodeContext) -> io::Result<usize> {

@@ -4,7 +4,7 @@
 //!   elements ── filters, element by element ──► packed bytes ── container ──► head │ part │ part ...
 //! ```
 //!
-//! The *container* is Blosc, or nothing. Its *head* says where the parts lie, and is not trusted. Any
+//! The *container* is Blosc, GRIB, or nothing. Its *head* says where the parts lie, and is not trusted. Any
 //! other codec, and any checksum, means that a chunk has no parts.
 
 use std::{io, ops::Range};
@@ -15,6 +15,7 @@ use super::{
     blosc_blocks::{BlockReader, BlockTable},
     decompress::block_compressor_bound,
     filter::ElementFilter,
+    grib::{Grib, PackedField, ValueCounter},
 };
 
 /// The most parts that a chunk of `chunk_bytes` is read in. It bounds the memory for lists of them.
@@ -25,14 +26,21 @@ pub(crate) fn max_parts(chunk_bytes: u64) -> u64 {
 /// What one codec is to a reader of parts.
 pub(crate) enum PartCodec {
     Filter(ElementFilter),
+    Container(Container),
+}
+
+/// A codec that stores parts behind a head.
+#[derive(Clone, Copy)]
+pub(crate) enum Container {
     Blosc(Blosc),
+    Grib(Grib),
 }
 
 /// The codecs of an array whose chunks have parts.
 pub(crate) struct PartCodecs {
     /// The filters, in the order in which they were applied.
     filters: Vec<ElementFilter>,
-    container: Option<Blosc>,
+    container: Option<Container>,
     width: usize,
 }
 
@@ -50,6 +58,7 @@ pub(crate) enum PartTable<'a> {
     /// They follow a head of this length, as they are.
     Plain(usize),
     Blosc(BlockTable<'a>),
+    Grib(PackedField<'a>),
 }
 
 /// Why some packed bytes cannot be given.
@@ -75,7 +84,12 @@ impl PartCodecs {
                     parts.filters.push(filter);
                 }
                 PartCodec::Filter(_) => return None,
-                PartCodec::Blosc(blosc) => parts.container = Some(blosc),
+                PartCodec::Container(Container::Grib(grib))
+                    if grib.width() != parts.packed_width() =>
+                {
+                    return None;
+                }
+                PartCodec::Container(container) => parts.container = Some(container),
             }
         }
         Some(parts)
@@ -95,9 +109,13 @@ impl PartCodecs {
         self.container.is_some()
     }
 
+    fn blosc(&self) -> Option<Blosc> {
+        if let Some(Container::Blosc(blosc)) = self.container { Some(blosc) } else { None }
+    }
+
     /// The packed size of a part, as far as the metadata tells.
     pub fn usual_part_bytes(&self) -> u64 {
-        self.container.map_or(self.packed_width() as u64, Blosc::usual_block_bytes)
+        self.blosc().map_or(self.packed_width() as u64, Blosc::usual_block_bytes)
     }
 
     /// The decoded size of a part, if any box of a chunk of up to `chunk_bytes` can be read in memory
@@ -105,24 +123,42 @@ impl PartCodecs {
     pub fn clipped_part_bytes(&self, chunk_bytes: u64) -> Option<u64> {
         let bytes =
             self.usual_part_bytes().div_ceil(self.packed_width() as u64) * self.width as u64;
-        (!self.has_head() || chunk_bytes.div_ceil(bytes) <= max_parts(chunk_bytes)).then_some(bytes)
+        match self.container {
+            None => Some(bytes),
+            Some(Container::Blosc(_)) => {
+                (chunk_bytes.div_ceil(bytes) <= max_parts(chunk_bytes)).then_some(bytes)
+            }
+            // Each field has its own packing, and only the simple one has parts.
+            Some(Container::Grib(_)) => None,
+        }
     }
 
     /// How much of the start of a chunk of so many `elements` holds its head, as a rule.
     pub fn usual_head_bytes(&self, elements: u64) -> usize {
-        let packed_bytes = elements * self.packed_width() as u64;
-        let usual = self.container.map_or(1, |blosc| blosc.usual_head_bytes(packed_bytes));
-        usual.min(self.max_head_bytes(elements * self.width as u64)).max(1) as usize
+        match self.container {
+            None => 1,
+            Some(Container::Blosc(blosc)) => {
+                let usual = blosc.usual_head_bytes(elements * self.packed_width() as u64);
+                usual.min(self.max_head_bytes(elements * self.width as u64)) as usize
+            }
+            Some(Container::Grib(_)) => Grib::head_lengths(elements)[0],
+        }
     }
 
     /// The longest head that is read of a chunk of `chunk_bytes`.
     pub fn max_head_bytes(&self, chunk_bytes: u64) -> u64 {
-        self.container.map_or(0, |_| BlockTable::head_bytes_for(max_parts(chunk_bytes)))
+        match self.container {
+            None => 0,
+            Some(Container::Blosc(_)) => BlockTable::head_bytes_for(max_parts(chunk_bytes)),
+            Some(Container::Grib(_)) => {
+                Grib::head_lengths(chunk_bytes / self.width as u64)[2] as u64
+            }
+        }
     }
 
     /// The scratch space of a [`PartReader`], for chunks of up to `packed_bytes`.
     pub fn max_block_bytes(&self, packed_bytes: u64) -> u64 {
-        self.container.map_or(0, |blosc| blosc.max_block_bytes.min(packed_bytes))
+        self.blosc().map_or(0, |blosc| blosc.max_block_bytes.min(packed_bytes))
     }
 
     /// The most that one part of such a chunk takes in the store, if it is compressed.
@@ -142,7 +178,10 @@ impl PartCodecs {
         match self.container {
             None if stored_bytes == packed_bytes => Ok(Head::Table(PartTable::HEADLESS)),
             None => Err(format!("it has {stored_bytes} bytes instead of {packed_bytes}")),
-            Some(blosc) => {
+            Some(Container::Grib(grib)) => {
+                Ok(grib.read_head(start, stored_bytes as usize, elements))
+            }
+            Some(Container::Blosc(blosc)) => {
                 let max_blocks = max_parts(elements * self.width as u64);
                 BlockTable::read(start, (stored_bytes, packed_bytes), (blosc, max_blocks))
                     .map_err(|error| format!("it cannot be decoded ({error})"))
@@ -174,13 +213,14 @@ impl PartTable<'_> {
         match self {
             Self::Plain(head_bytes) => *head_bytes,
             Self::Blosc(blocks) => blocks.head_bytes(),
+            Self::Grib(field) => field.head_bytes(),
         }
     }
 
     /// The packed size of a part.
     pub fn part_bytes(&self) -> u64 {
         match self {
-            Self::Plain(_) => 1,
+            Self::Plain(_) | Self::Grib(_) => 1,
             Self::Blosc(blocks) => blocks.block_bytes(),
         }
     }
@@ -189,12 +229,16 @@ impl PartTable<'_> {
     pub fn stored_ranges(
         &self,
         packed: impl Iterator<Item = Range<u64>> + Send + 'static,
-    ) -> Box<dyn Iterator<Item = Range<u64>> + Send> {
+    ) -> Box<dyn Iterator<Item = Range<u64>> + Send + '_> {
         match *self {
             Self::Plain(head) => Box::new(
                 packed.map(move |range| head as u64 + range.start..head as u64 + range.end),
             ),
             Self::Blosc(ref blocks) => Box::new(blocks.stored_ranges(packed).into_iter()),
+            Self::Grib(ref field) => {
+                let mut counter = field.counter();
+                Box::new(packed.filter_map(move |range| field.stored_range(range, &mut counter)))
+            }
         }
     }
 }
@@ -203,6 +247,7 @@ impl PartTable<'_> {
 pub(crate) enum PartReader<'a> {
     Plain(usize),
     Blosc(BlockReader<'a>),
+    Grib(ValueCounter<'a>, PackedField<'a>),
 }
 
 impl<'a> PartReader<'a> {
@@ -214,6 +259,7 @@ impl<'a> PartReader<'a> {
     ) -> Self {
         match table {
             PartTable::Plain(head_bytes) => Self::Plain(head_bytes),
+            PartTable::Grib(field) => Self::Grib(field.counter(), field),
             PartTable::Blosc(blocks) => {
                 Self::Blosc(BlockReader::new(blocks, scratch, decompressors))
             }
@@ -234,6 +280,7 @@ impl<'a> PartReader<'a> {
                 into.copy_from_slice(bytes.ok_or(PartError::NotFetched)?);
                 Ok(())
             }
+            Self::Grib(counter, field) => field.read((offset, counter), into, stored),
             Self::Blosc(blocks) => blocks.read(offset as usize, into, stored),
         }
     }

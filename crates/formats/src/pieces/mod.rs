@@ -40,6 +40,9 @@ const PIECE_HEADER_BYTES: usize = 8;
 pub struct Pieces {
     /// All that decides the chunk's elements, beside its array's identity and its version.
     pub decoding: Option<Vec<u8>>,
+    /// Set if a fetch may bring only a [part](crate::ChunkForm::Part) of the chunk, and the rest costs too
+    /// much to be fetched for the cache. It tells that part from others.
+    pub part: Option<Vec<u8>>,
     element_bytes: usize,
     is_plain: bool,
     /// For each axis, the length of the chunk and that of a piece. A plain chunk has one axis.
@@ -72,7 +75,7 @@ impl Pieces {
         let numbers = offsets.iter().zip(&axes);
         let wanted = numbers.map(|(part, &(_, len))| part.start / len..part.end.div_ceil(len));
         let wanted = Region(wanted.collect());
-        Self { decoding: None, element_bytes, is_plain, axes, wanted }
+        Self { decoding: None, part: None, element_bytes, is_plain, axes, wanted }
     }
 
     /// The most that the compressed pieces of a chunk of `chunk_bytes` take.
@@ -81,6 +84,11 @@ impl Pieces {
         let pieces = (8 * chunk_bytes / PIECE_ELEMENTS + 1).min(2 * ENOUGH_PIECES);
         let blocks = pieces + 2 * chunk_bytes / BLOCK_BYTES as u64;
         chunk_bytes + pieces * PIECE_HEADER_BYTES as u64 + blocks * BLOCK_OVERHEAD_BYTES as u64
+    }
+
+    /// Whether the chunk is fetched straight to where its elements belong.
+    pub fn is_plain(&self) -> bool {
+        self.is_plain
     }
 
     /// The number of pieces.
@@ -92,11 +100,6 @@ impl Pieces {
     pub fn wanted(&self) -> Vec<Range<u32>> {
         let counts: Vec<_> = self.counts().collect();
         runs(&self.wanted, &counts).map(|run| run.start as u32..run.end as u32).collect()
-    }
-
-    /// Whether every piece is read.
-    pub fn are_all_wanted(&self) -> bool {
-        self.wanted.elements() == u64::from(self.count())
     }
 
     /// Each piece at the start of `encoded`. `None` unless they are all there.

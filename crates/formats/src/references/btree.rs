@@ -18,7 +18,7 @@ const HEADER_BYTES: usize = 24;
 const MAX_ENTRIES: usize = 64;
 /// A tree of this height could index more chunks than any file holds.
 const MAX_LEVEL: u8 = 16;
-/// How many nodes a reader keeps. They are searched linearly.
+/// How many nodes a reader keeps.
 const CACHED_NODES: usize = 64;
 /// An upper bound on what a cached node takes beside its entries.
 const BOOKKEEPING_BYTES: u64 = 512;

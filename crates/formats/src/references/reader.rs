@@ -18,7 +18,7 @@ use super::{
     stored::ChunkReference,
 };
 use crate::{
-    FetchedChunk, Result, SourceError, Wanted,
+    ChunkForm, FetchedChunk, Result, SourceError, Wanted,
     cf::scalar::StoredNumber,
     chunk_parts::{self, ChunkFetch, ChunkSelection, Decoded, LastChunk},
     codec::Decompressors,
@@ -157,7 +157,7 @@ impl ChunkReader for ReferenceReader {
         let segment = &self.array.segments[number];
         let file = IndexedFile { objects, key: &segment.key, number, stored: &segment.stored };
         let (mut listed, mut contents, mut filled) = (None, Version::ABSENT, 0);
-        let wanted = wanted.moved(&input.region, &region);
+        let (wanted, mut is_part) = (wanted.moved(&input.region, &region), false);
         for chunk in segment.stored.chunks_in(&region) {
             let selection = segment.stored.selection(&chunk, &wanted);
             let rest = into.as_deref_mut().map(|into| &mut into[filled..][..self.rooms[number]]);
@@ -165,8 +165,9 @@ impl ChunkReader for ReferenceReader {
             if *listed.get_or_insert(found.listed) != found.listed {
                 return Err(StorageError::Changing(objects.address(&segment.key)).into());
             }
-            let FoundChunk { chunk: FetchedChunk { version, len, .. }, skipped_filters, .. } =
+            let FoundChunk { chunk: FetchedChunk { version, len, form }, skipped_filters, .. } =
                 found;
+            is_part |= form == ChunkForm::Part;
             contents = contents.with_content(version.0).with_content(skipped_filters.into());
             let Some(into) = &mut into else { continue };
             if len.is_none() && self.absent != AbsentChunks::Fill {
@@ -179,7 +180,8 @@ impl ChunkReader for ReferenceReader {
         }
         let listed = listed.expect("an input chunk overlaps its file");
         let version = segment.input_version(if listed.is_recent() { contents } else { listed });
-        Ok(FetchedChunk::stored(version, Some(filled)))
+        let form = if is_part { ChunkForm::Part } else { ChunkForm::Stored };
+        Ok(FetchedChunk { version, len: Some(filled), form })
     }
 
     /// This reader does its own filling, so every chunk counts as present if it fills.

@@ -74,11 +74,13 @@ impl FetchedChunk {
     }
 }
 
-/// What the bytes of a [`FetchedChunk`] are. A source without [`Source::pieces`] gets only the first form.
+/// What the bytes of a [`FetchedChunk`] are. A source without [`Source::pieces`] gets only the first two forms.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ChunkForm {
     /// The stored bytes.
     Stored,
+    /// Only those of the stored bytes that the wanted elements need.
+    Part,
     /// The stored bytes, which the read decodes whole and replaces by all the chunk's pieces.
     StoredToDivide,
     /// At least the wanted pieces, in order.

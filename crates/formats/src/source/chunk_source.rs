@@ -10,31 +10,25 @@
 use std::collections::BTreeMap;
 
 use async_trait::async_trait;
-use futures::{StreamExt, TryStreamExt, stream};
 use gridshift_grid::Input;
 use gridshift_storage::{
-    AccessCheck, Backoff, Error::Changing, FetchLimits, Location, ObjectReader, Version, panics,
-    requests_for, with_retries,
+    AccessCheck, Error::Changing, FetchLimits, Location, ObjectReader, Version, panics,
+    with_retries,
 };
 use gridshift_timing::{Activity, during};
 use tokio::runtime::Handle;
 
+use super::chunk_fetch::{INPUT_ENTRY_BYTES, READ_STATE_BYTES};
 use crate::{
     ChunkForm, FetchMemory, FetchedChunk, Pieces, ReadBuffers, ReadMemory, Result, Source,
-    SourceError, Wanted, chunk_parts::Decoded, codec::Decompressors,
+    SourceError, Wanted,
+    chunk_parts::{ChunkPlace, ChunkSelection, Decoded},
+    codec::Decompressors,
     netcdf::default_fill::DefaultFill,
 };
 
-/// One fetch of input chunks has as many requests in flight as fit in this much heap, and at least
-/// one.
-const MAX_FETCH_HEAP_BYTES: u64 = 32 << 20;
-/// The most that the HTTP client holds of one response: two of its largest buffers, and TLS records.
-const MAX_RESPONSE_BYTES: u64 = 1 << 20;
-/// An upper bound on the keys, paths and futures of one read.
-const READ_STATE_BYTES: u64 = 16 << 10;
-/// An upper bound on one connection's TLS state and smallest buffers.
-const CONNECTION_BYTES: u64 = 48 << 10;
-
+/// A chunk of up to this size is fetched whole if the local cache wants it. That costs about two requests.
+const SMALL_CHUNK_BYTES: usize = 1 << 20;
 /// Fetches and decodes single input chunks of one variable, without retries.
 pub(crate) trait ChunkReader: Send + Sync {
     /// The size of a decoded element.
@@ -91,6 +85,21 @@ pub(crate) trait ChunkReader: Send + Sync {
         wanted: &Wanted,
         into: Option<&mut [u8]>,
     ) -> impl Future<Output = Result<FetchedChunk>> + Send;
+
+    /// The index of the shard that holds `input`, if the array has shards.
+    fn shard_of(&self, _input: &Input) -> Option<Vec<u64>> {
+        None
+    }
+
+    /// Where `input` lies, if it may be fetched together with its neighbours.
+    fn place_of(
+        &self,
+        _: &ObjectReader,
+        _input: &Input,
+        _wanted: &Wanted,
+    ) -> impl Future<Output = Result<Option<ChunkPlace<'_>>>> + Send {
+        async { Ok(None) }
+    }
 
     /// Whether all of `input` is stored.
     fn is_present(
@@ -192,46 +201,12 @@ impl<R: ChunkReader> ChunkSource<R> {
     }
 
     /// Completes "internal error while ..." after a panic.
-    fn activity(&self, input: &Input) -> String {
+    pub(super) fn activity(&self, input: &Input) -> String {
         format!("reading input chunk {}", self.address(input))
     }
 
     fn decoded_len(&self, input: &Input) -> usize {
         input.region.elements() as usize * self.resolver.element_bytes()
-    }
-
-    /// How many of `inputs` chunks are fetched at once, in how many ranges each, and the heap that
-    /// this takes.
-    fn fetch_concurrency(&self, inputs: usize) -> (u64, u64, u64) {
-        let stored_bytes = self.resolver.max_range_bytes();
-        let request_bytes = CONNECTION_BYTES + (2 * stored_bytes).min(MAX_RESPONSE_BYTES);
-        let chunk_bytes = READ_STATE_BYTES + self.resolver.fetch_heap_bytes();
-        let affordable = (MAX_FETCH_HEAP_BYTES / (request_bytes + chunk_bytes)).max(1);
-        let ranges = requests_for(stored_bytes).min(affordable);
-        let chunks = (affordable / ranges).min(inputs as u64).max(1);
-        (chunks, ranges, chunks * (chunk_bytes + ranges * request_bytes))
-    }
-
-    /// Puts the stored bytes of `input` at the start of `into`, and retries transient errors.
-    async fn fetch_chunk(
-        &self,
-        objects: &ObjectReader,
-        (input, wanted): (&Input, &Wanted),
-        into: &mut [u8],
-    ) -> Result<FetchedChunk> {
-        let fetching = async {
-            let mut backoff = Backoff::for_transfers();
-            loop {
-                match self.resolver.fetch(objects, input, wanted, Some(into)).await {
-                    Ok(FetchedChunk { len: None, .. }) if self.fill.is_none() => {
-                        return Err(SourceError::Absent(self.address(input)).into());
-                    }
-                    Err(error) => backoff.wait_after(error).await?,
-                    fetched => return fetched,
-                }
-            }
-        };
-        panics::as_error(fetching, || self.activity(input)).await
     }
 
     /// Fills `into` from `chunk`, or with the fill value if the chunk is absent.
@@ -337,7 +312,7 @@ impl<R: ChunkReader> Source for ChunkSource<R> {
                     .buffered_bytes
                     .max(Pieces::max_bytes(chunk_bytes))
             }),
-            heap_bytes: heap_bytes + (inputs * size_of::<FetchedChunk>()) as u64,
+            heap_bytes: heap_bytes + inputs as u64 * INPUT_ENTRY_BYTES,
             requests: (chunks * ranges) as u32,
         })
     }
@@ -350,20 +325,8 @@ impl<R: ChunkReader> Source for ChunkSource<R> {
         stride: usize,
         limits: FetchLimits,
     ) -> Result<Vec<FetchedChunk>> {
-        let (chunks, ranges, _) = self.fetch_concurrency(inputs.len());
-        let objects = &self.objects.limited(limits, ranges as usize);
-        let mut fetched = vec![FetchedChunk::stored(Version::ABSENT, None); inputs.len()];
-        assert_eq!(inputs.len(), wanted.len());
-        assert!(inputs.len() <= into.len().div_ceil(stride), "there is room for every input");
-        let places = inputs.iter().zip(wanted).zip(into.chunks_mut(stride)).zip(&mut fetched);
-        let fetching = stream::iter(places).map(Ok).try_for_each_concurrent(
-            chunks as usize,
-            |((selected, into), fetched)| async move {
-                self.fetch_chunk(objects, selected, into).await.map(|chunk| *fetched = chunk)
-            },
-        );
-        fetching.await?;
-        Ok(fetched)
+        let objects = self.objects.limited(limits, self.fetch_concurrency(inputs.len()).1 as usize);
+        self.fetch_all(&objects, (inputs, wanted), (into, stride)).await
     }
 
     fn request_window(&self) -> u32 {
@@ -423,6 +386,12 @@ impl<R: ChunkReader> Source for ChunkSource<R> {
     fn pieces(&self, input: &Input, wanted: &Wanted) -> Option<Pieces> {
         let mut pieces = self.pieces_of(input, wanted);
         pieces.decoding = self.resolver.decoding_identity(input);
+        if self.decoded_len(input) > SMALL_CHUNK_BYTES
+            && self.reads_parts()
+            && !ChunkSelection::of_all(&input.region, wanted).is_all
+        {
+            pieces.part = postcard::to_stdvec(&(&input.region, wanted.within(&input.region))).ok();
+        }
         Some(pieces)
     }
 

@@ -13,6 +13,7 @@
 
 mod buffers;
 mod catalog;
+mod chunk_fetch;
 mod chunk_source;
 mod coordinate;
 mod descriptor;

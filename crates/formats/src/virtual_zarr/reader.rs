@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     Error, FetchedChunk, Result, SourceError, Wanted,
-    chunk_parts::{ChunkFetch, Decoded},
+    chunk_parts::{ChunkFetch, ChunkPlace, Decoded},
     codec::Decompressors,
     files::zip,
     lru::SingleFlightLru,
@@ -318,6 +318,30 @@ impl ChunkReader for TableReader {
             return Err((fetch.corrupt)("its checksum in the zip file does not match".into()));
         }
         Ok(FetchedChunk { version: place.chunk_version(chunk.version), ..chunk })
+    }
+
+    fn shard_of(&self, input: &Input) -> Option<Vec<u64>> {
+        self.chunks.shard_of(input)
+    }
+
+    async fn place_of(
+        &self,
+        limited: &ObjectReader,
+        input: &Input,
+        wanted: &Wanted,
+    ) -> Result<Option<ChunkPlace<'_>>> {
+        let Some(shard) = self.find(input).await? else { return Ok(None) };
+        let (store, key) = (&self.stores[shard.store], (shard.key.clone(), shard.range.as_ref()));
+        let found =
+            self.chunks.place_in_shard(&store.limited_as(limited), key, (input, wanted)).await?;
+        let is_pinned = |place: &ChunkPlace| {
+            check_version(store, &shard.key, Some(place.listed), shard.pinned).is_ok()
+        };
+        Ok(found.filter(is_pinned).map(|place| ChunkPlace {
+            store: Some(store),
+            version: shard.chunk_version(place.listed),
+            ..place
+        }))
     }
 
     fn part_axes(&self, rank: usize) -> Option<Vec<usize>> {

@@ -169,7 +169,7 @@ impl Batches {
         // keep neighbours together, because a batch then overlaps few tiles and cells.
         if attempt.sizing.exchange.uses_feedback {
             let InputOrder { seed, grouped_by } = attempt.input_order();
-            order.shuffle(&mut Xoshiro256PlusPlus::seed_from_u64(seed));
+            order = random_order(&task.sub_shuffle, seed);
             let homes = if grouped_by == attempt.local_cache {
                 home_of_input.clone()
             } else {
@@ -259,6 +259,20 @@ impl Batches {
     pub fn expected_blocks(&self, sub_shuffle: &SubShuffle, tile: u32) -> BlockSet {
         sub_shuffle.inputs_of(tile).map(|input| self.block_of_input[input as usize]).collect()
     }
+}
+
+/// The inputs of `sub_shuffle`, with its steps in a random order. A *step* is the consecutive inputs that
+/// differ only along kept axes. Each cell still gets a random sample, and the inner chunks of a shard can
+/// be fetched together (journal 4111).
+fn random_order(sub_shuffle: &SubShuffle, seed: u64) -> Vec<u32> {
+    let (inputs, groups) = (sub_shuffle.inputs(), sub_shuffle.tile(0).groups);
+    let leading_axes =
+        groups.iter().rposition(Option::is_some).map_or(groups.len(), |last| last + 1);
+    let step_of = |input| sub_shuffle.input(input).index.into_iter().take(leading_axes);
+    let len = (1..inputs).find(|&input| step_of(input).ne(step_of(0))).unwrap_or(1);
+    let mut starts: Vec<_> = (0..inputs).step_by(len as usize).collect();
+    starts.shuffle(&mut Xoshiro256PlusPlus::seed_from_u64(seed));
+    starts.into_iter().flat_map(|start| start..inputs.min(start.saturating_add(len))).collect()
 }
 
 /// Rearranges a random `order` so that the inputs of a batch have one home, as far as they last.

@@ -4,6 +4,9 @@
 //!   get from the homes ► compare the hits with the leader's versions ► fetch the rest ► decode ► put
 //! ```
 //!
+//! A whole chunk is cached in pieces, and serves any region. Where only a part of a chunk is fetched, that
+//! is cached as it is, and serves the same region again (journal 4112).
+//!
 //! The leader lists every input's version when the attempt starts, and commits only what was read in
 //! those versions. A hit is used only if it has that version. So it is exactly what an uncached read
 //! would have had to return, if the store still allows that read. A listing does not show that, so
@@ -123,7 +126,7 @@ impl CachedFetch {
     ) -> Result<FetchedRound> {
         let pieces =
             inputs.iter().zip(&wanted).map(|(input, wanted)| self.source.pieces(input, wanted));
-        let pieces: Vec<_> = pieces.collect();
+        let mut pieces: Vec<_> = pieces.collect();
         let query = |(input, pieces): (&Input, &Option<Pieces>)| {
             let key = self.array.chunk(input);
             let Some(pieces) = pieces else { return Some(ChunkQuery::whole(key)) };
@@ -133,6 +136,15 @@ impl CachedFetch {
         let mut queries: Vec<_> = inputs.iter().zip(&pieces).map(query).collect();
         let (mut lookups, mut hits) =
             self.look_up(context, numbers, &queries, &mut buffer, stride).await;
+        let part_queries = part_queries(&queries, &pieces, &hits);
+        let mut part_lookups = Vec::new();
+        if part_queries.iter().any(Option::is_some) {
+            let found = self.look_up(context, numbers, &part_queries, &mut buffer, stride).await;
+            for (hit, part) in hits.iter_mut().zip(found.1) {
+                *hit = hit.or(part.map(|part| FetchedChunk { form: ChunkForm::Part, ..part }));
+            }
+            part_lookups = found.0;
+        }
         // A round of hits must not give the store away while another round waits for its misses.
         let reading_misses = hits.iter().any(Option::is_none).then(|| self.reading_misses.clone());
         context.gate.set_store(self.store.filter(|_| Arc::strong_count(&self.reading_misses) > 1));
@@ -150,20 +162,17 @@ impl CachedFetch {
             }
         }
         for ((hit, query), pieces) in hits.iter_mut().zip(&queries).zip(&pieces) {
-            if let (Some(hit), Some(query), Some(_)) = (hit, query, pieces) {
+            if let (Some(hit), Some(query), Some(_)) = (hit, query, pieces)
+                && hit.form == ChunkForm::Stored
+            {
                 hit.form = ChunkForm::Pieces { first: query.first_piece() };
             }
         }
-        // The cache keeps whole chunks. A long job's copies are seldom used, so it fetches no more for
-        // them than it needs itself (journal 4222).
-        let fetches_only_parts = self.placement.is_long_job() && self.source.reads_parts();
-        for ((wanted, lookup), pieces) in wanted.iter_mut().zip(&mut lookups).zip(&pieces) {
-            if *lookup == CacheLookup::Wanted
-                && fetches_only_parts
-                && pieces.as_ref().is_some_and(|pieces| !pieces.are_all_wanted())
-            {
-                *lookup = CacheLookup::Unwanted;
-            } else if matches!(lookup, CacheLookup::Wanted | CacheLookup::Damaged) {
+        // A small chunk is fetched whole for the cache, but a long job's copies are seldom used (journal 4222).
+        for ((wanted, lookup), pieces) in wanted.iter_mut().zip(&lookups).zip(&pieces) {
+            let is_due = matches!(lookup, CacheLookup::Wanted | CacheLookup::Damaged);
+            let is_small = pieces.as_ref().is_none_or(|pieces| pieces.part.is_none());
+            if is_due && is_small && !self.placement.is_long_job() {
                 *wanted = Wanted::ALL;
             }
         }
@@ -186,6 +195,12 @@ impl CachedFetch {
         context.report_state.pending().cache_hits +=
             CacheHits { chunks, bytes, missed_bytes: stored_bytes(&round.chunks) - bytes };
 
+        for (at, query) in part_queries.into_iter().enumerate() {
+            if round.chunks[at].form == ChunkForm::Part {
+                lookups[at] = part_lookups.get(at).copied().unwrap_or(lookups[at]);
+                (queries[at], pieces[at]) = (query, None);
+            }
+        }
         if self.is_blocking {
             self.skip_changed_files(context, numbers, &round.chunks, &mut queries, &lookups).await;
         }
@@ -341,6 +356,21 @@ impl CachedFetch {
             request.call(context.scope.host(), &leader.address, context.worker.timeouts.peer());
         listed.await.ok().flatten().unwrap_or_default()
     }
+}
+
+/// For each of the chunks `queries` that is not among the `hits`, the query for the part that a fetch
+/// may bring instead. A plain part lies scattered in its buffer, and is not cached.
+fn part_queries(
+    queries: &[Option<ChunkQuery>],
+    pieces: &[Option<Pieces>],
+    hits: &[Option<FetchedChunk>],
+) -> Vec<Option<ChunkQuery>> {
+    let query = |at: usize| {
+        let pieces =
+            pieces[at].as_ref().filter(|pieces| hits[at].is_none() && !pieces.is_plain())?;
+        Some(ChunkQuery::whole(queries[at].as_ref()?.key().of_part(pieces.part.as_ref()?)))
+    };
+    (0..queries.len()).map(query).collect()
 }
 
 /// The sizing of a `reader` of files that fetches rounds of so many `inputs`, one chunk at a time.

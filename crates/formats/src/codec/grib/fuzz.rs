@@ -4,7 +4,7 @@ use grib_aec::{AecFlags, AecParams};
 use gridshift_fuzz::{for_each_mutation, within};
 
 use super::Grib;
-use crate::codec::{BytesDecoder, CodecStep};
+use crate::codec::{BytesDecoder, CodecStep, Decompressors, Head, PartReader};
 
 const POINTS: usize = 8;
 /// Six of the points have values.
@@ -50,6 +50,22 @@ fn decode(stored: &[u8], points: usize) -> Option<Vec<u8>> {
     within(announced, || CodecStep::of(codec).decode_to_vec(stored, Some(bytes)).ok())
 }
 
+/// The points 2 to 6 of a simply packed field, from its head and the range that holds their values.
+fn decode_part(stored: &[u8]) -> Option<Vec<u8>> {
+    let codec = Grib { is_double: false, longest_bytes: 0 };
+    let Head::Table(whole) = codec.read_head(stored, stored.len(), POINTS as u64) else {
+        return None;
+    };
+    let head = codec.read_head(&stored[..whole.head_bytes()], stored.len(), POINTS as u64);
+    let Head::Table(table) = head else { panic!("the head alone says as much") };
+    let range = table.stored_ranges(std::iter::once(8..28)).next().unwrap_or_default();
+    let fetched =
+        |at| if range.contains(&at) { &stored[at as usize..range.end as usize] } else { &[] };
+    let (mut into, decompressors) = (vec![0; 20], &mut Decompressors::default());
+    assert!(PartReader::new(table, &mut [], decompressors).read(8, &mut into, fetched).is_ok());
+    Some(into)
+}
+
 #[test]
 fn every_packing_gives_the_same_values() {
     let expected = [2.0, 2.5, f32::NAN, 3.5, 5.0, f32::NAN, 7.0, 9.5].map(f32::to_le_bytes);
@@ -57,12 +73,19 @@ fn every_packing_gives_the_same_values() {
         assert_eq!(decode(&seed, POINTS).as_deref(), Some(expected.as_flattened()), "{seed:?}");
         assert_eq!(decode(&seed[..seed.len() - 5], POINTS), None);
     }
+    assert!(
+        seeds().iter().map(|seed| decode_part(seed).is_some()).eq([true, true, true, false, false])
+    );
 }
 
 #[test]
 fn fields() {
     for_each_mutation!(&seeds(), |input: &[u8]| {
         decode(input, 700);
-        decode(input, POINTS).is_some()
+        let whole = decode(input, POINTS);
+        if let Some(part) = decode_part(input) {
+            assert_eq!(whole.as_ref().map(|whole| &whole[8..28]), Some(&part[..]));
+        }
+        whole.is_some()
     });
 }

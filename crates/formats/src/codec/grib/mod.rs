@@ -8,13 +8,15 @@
 mod complex;
 #[cfg(test)]
 mod fuzz;
+mod parts;
 
-use std::io;
+use std::{io, ops::Range};
 
 use grib_aec::{AecFlags, AecParams};
 use serde_json::Value;
 
-use super::{BytesDecoder, DecodeContext};
+pub(super) use self::parts::{PackedField, ValueCounter};
+use super::{BytesDecoder, DecodeContext, PartCodec, parts::Container};
 
 /// An upper bound on the sections before a field's data.
 const MAX_HEADER_BYTES: u64 = 128 << 10;
@@ -23,8 +25,8 @@ const AEC_STATE_BYTES: u64 = (1 << 20) + (64 << 10);
 const CUT_SHORT: &str = "its GRIB sections are cut short";
 
 /// The codec that Kerchunk calls `grib`.
-#[derive(Debug)]
-pub(super) struct Grib {
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Grib {
     is_double: bool,
     /// The most stored bytes of any field, where the source knows that some are unusually many.
     longest_bytes: u64,
@@ -62,8 +64,8 @@ pub(crate) fn edition_1_bytes(stated: u64, data_bytes: u64) -> u64 {
 /// Whether the stored bytes of two fields stand for the same values at so many `points`. If they are
 /// scaled differently, each may be off by its own rounding.
 pub(crate) fn have_same_values(ours: &[u8], theirs: &[u8], points: usize) -> bool {
-    let decode = |stored| {
-        let (field, mut values) = (Field::parse(stored).ok()?, vec![[0; 8]; points]);
+    let decode = |stored: &[u8]| {
+        let (field, mut values) = (Field::parse(stored, stored.len()).ok()?, vec![[0; 8]; points]);
         field.decode(&mut values, &mut vec![0; 4 * points], f64::to_le_bytes).ok()?;
         let step = if field.bits == 0 { 0.0 } else { field.scaling.binary * field.scaling.decimal };
         Some(((field.scaling, step), values.into_iter().map(f64::from_le_bytes)))
@@ -97,8 +99,12 @@ impl BytesDecoder for Grib {
         max_bytes
     }
 
+    fn part_codec(&self) -> Option<PartCodec> {
+        Some(PartCodec::Container(Container::Grib(*self)))
+    }
+
     fn decode(&self, stored: &[u8], into: &mut [u8], context: DecodeContext) -> io::Result<usize> {
-        let decoded = Field::parse(stored).and_then(|field| {
+        let decoded = Field::parse(stored, stored.len()).and_then(|field| {
             if self.is_double {
                 field.decode(into.as_chunks_mut().0, context.block, f64::to_le_bytes)
             } else {
@@ -154,7 +160,10 @@ struct Field<'a> {
     /// How many values are packed. GRIB 1 does not say.
     count: Option<u64>,
     bitmap: Option<&'a [u8]>,
+    /// The packed values, as far as they were given.
     data: &'a [u8],
+    /// Where the packed values lie in the stored bytes.
+    data_place: Range<usize>,
 }
 
 /// A data representation template, with its section if it has further settings.
@@ -188,27 +197,34 @@ fn power(base: f64, exponent: i64) -> f64 {
 }
 
 impl<'a> Field<'a> {
-    fn parse(stored: &'a [u8]) -> Result<Self, &'static str> {
-        let Some(indicator) = stored.strip_prefix(b"GRIB") else {
-            return Self::of_edition_2(Octets(stored), false);
+    /// The field of `stored_bytes` that begin with `start`, which may end anywhere in the packed values.
+    fn parse(start: &'a [u8], stored_bytes: usize) -> Result<Self, &'static str> {
+        let Some(indicator) = start.strip_prefix(b"GRIB") else {
+            return Self::of_edition_2(Octets(start), 0..stored_bytes, false);
         };
         match indicator.get(3) {
-            Some(1) => Self::of_edition_1(Octets(stored)),
-            Some(2) => Self::of_edition_2(Octets(Octets(stored).rest(17)?), true),
+            Some(1) => Self::of_edition_1(Octets(start), stored_bytes),
+            Some(2) => Self::of_edition_2(Octets(Octets(start).rest(17)?), 16..stored_bytes, true),
             _ => Err("it is not of GRIB 1 or 2"),
         }
     }
 
     /// The field of the message that `stored` begins with.
-    fn of_edition_1(stored: Octets<'a>) -> Result<Self, &'static str> {
+    fn of_edition_1(stored: Octets<'a>, stored_bytes: usize) -> Result<Self, &'static str> {
         let mut sections = Octets(stored.rest(9)?);
         let product = sections.take_section(3)?;
         let mut optional =
             |bit: u8| (product.byte(8)? & bit != 0).then(|| sections.take_section(3)).transpose();
         let (_grid, bitmap) = (optional(0x80)?, optional(0x40)?);
-        let length = edition_1_bytes(stored.unsigned(5, 7)?, sections.unsigned(1, 3)?);
-        let sections = stored.0.get(stored.0.len() - sections.0.len()..length as usize);
-        let sections = Octets(sections.ok_or(CUT_SHORT)?);
+        let length = edition_1_bytes(stored.unsigned(5, 7)?, sections.unsigned(1, 3)?) as usize;
+        let data_place = stored.0.len() - sections.0.len() + 11..length.saturating_sub(4);
+        let end = stored.0.get(data_place.end..length);
+        if length > stored_bytes
+            || data_place.start > data_place.end
+            || end.is_some_and(|end| end != b"7777")
+        {
+            return Err(CUT_SHORT);
+        }
         if sections.byte(4)? & 0xd0 != 0
             || bitmap.is_some_and(|bitmap| bitmap.unsigned(5, 6) != Ok(0))
         {
@@ -225,15 +241,29 @@ impl<'a> Field<'a> {
             bits: sections.byte(11)?.into(),
             count: None,
             bitmap: bitmap.map(|section| section.rest(7)).transpose()?,
-            data: data.strip_suffix(b"7777").ok_or(CUT_SHORT)?,
+            data: &data[..data.len().min(data_place.len())],
+            data_place,
         })
     }
 
-    /// The first field in `sections` if they follow an indicator, and otherwise the last.
-    fn of_edition_2(mut sections: Octets<'a>, is_first: bool) -> Result<Self, &'static str> {
+    /// The first field in `sections` if they follow an indicator, and otherwise the last. They lie at
+    /// `place` in the stored bytes.
+    fn of_edition_2(
+        mut sections: Octets<'a>,
+        mut place: Range<usize>,
+        is_first: bool,
+    ) -> Result<Self, &'static str> {
         let (mut packing, mut last_bitmap, mut bitmap) = (None, None, None);
-        let data = loop {
+        let data_place = loop {
+            let len = sections.unsigned(1, 4)? as usize;
+            if !(5..=place.len()).contains(&len) {
+                return Err(CUT_SHORT);
+            }
+            if sections.byte(5)? == 7 && (is_first || len == place.len()) {
+                break place.start + 5..place.start + len;
+            }
             let section = sections.take_section(4)?;
+            place.start += len;
             match section.byte(5)? {
                 5 => packing = Some(section),
                 6 => match section.byte(6)? {
@@ -242,7 +272,6 @@ impl<'a> Field<'a> {
                     255 => bitmap = None,
                     _ => return Err("its bitmap lies elsewhere"),
                 },
-                7 if is_first || sections.0.is_empty() => break section.rest(6)?,
                 1..=4 | 7 => {}
                 _ => return Err("it has no valid GRIB sections"),
             }
@@ -257,7 +286,21 @@ impl<'a> Field<'a> {
         let reference = f32::from_bits(section.unsigned(12, 15)? as u32).into();
         let scaling = Scaling::new(reference, section.signed(16, 17)?, section.signed(18, 19)?);
         let (bits, count) = (section.byte(20)?.into(), Some(section.unsigned(6, 9)?));
-        Ok(Self { packing, scaling, bits, count, bitmap, data })
+        let data = sections.rest(6)?;
+        let data = &data[..data.len().min(data_place.len())];
+        Ok(Self { packing, scaling, bits, count, bitmap, data, data_place })
+    }
+
+    /// The number of values on a grid of so many `points`. Fails unless the field fits that grid.
+    fn checked_count(&self, points: usize) -> Result<usize, &'static str> {
+        if self.bitmap.is_some_and(|bitmap| bitmap.len() < points.div_ceil(8)) {
+            return Err(CUT_SHORT);
+        }
+        let count = ValueCounter::new(self.bitmap).before(points as u64);
+        if self.bits > 32 || self.count.is_some_and(|packed| packed != count) {
+            return Err("it has another number of values than its grid, or they are over 32 bits");
+        }
+        Ok(count as usize)
     }
 
     /// Fills `points` with what `element` makes of each value.
@@ -267,15 +310,7 @@ impl<'a> Field<'a> {
         scratch: &mut [u8],
         element: impl Fn(f64) -> [u8; N] + Copy,
     ) -> Result<(), &'static str> {
-        let is_set = |bitmap: &[u8], at: usize| bitmap[at / 8] << (at % 8) & 0x80 != 0;
-        let count = match self.bitmap {
-            Some(bitmap) if bitmap.len() < points.len().div_ceil(8) => return Err(CUT_SHORT),
-            Some(bitmap) => (0..points.len()).filter(|&at| is_set(bitmap, at)).count(),
-            None => points.len(),
-        };
-        if self.bits > 32 || self.count.is_some_and(|packed| packed != count as u64) {
-            return Err("it has another number of values than its grid, or they are over 32 bits");
-        }
+        let count = self.checked_count(points.len())?;
         let (values, scaling) = (&mut points[..count], self.scaling);
         let scaled = |packed: u32| element(scaling.apply(packed.into()));
         match self.packing {
@@ -335,6 +370,11 @@ impl<'a> Field<'a> {
         }
         Ok(())
     }
+}
+
+/// Whether the point with the number `at` has a value.
+fn is_set(bitmap: &[u8], at: usize) -> bool {
+    bitmap[at / 8] << (at % 8) & 0x80 != 0
 }
 
 fn convert<const N: usize, T>(samples: &[u8], values: &mut [T], value: impl Fn([u8; N]) -> T) {

@@ -228,16 +228,10 @@ fn read(runtime: &Handle, metadata: &Value, stored: &[u8]) -> Option<()> {
         let at = |(axis, cuts): (usize, &AxisChunks)| (number >> axis.min(2) & 1) % cuts.count();
         let index: Vec<_> = cuts.iter().enumerate().map(at).collect();
         let region = Region(cuts.iter().zip(&index).map(|(cuts, &at)| cuts.range(at)).collect());
-        let (input, mut into) = (Input { index, region }, vec![0; chunk_bytes as usize]);
+        let input = Input { index, region };
         let key = source.resolver.key(&input).into();
         futures::executor::block_on(store.put(&key, stored.to_vec().into())).unwrap();
-        let read =
-            within(announced, || read_chunks(&source, &[input], &mut into, chunk_bytes as usize));
-        assert!(
-            !matches!(read, Err(Error::Storage(gridshift_storage::Error::Panicked { .. }))),
-            "{read:?}"
-        );
-        read.ok()?;
+        read_within_memory(&source, input, chunk_bytes)?;
     }
     Some(())
 }
@@ -294,6 +288,55 @@ fn chunks() {
         let Some((&number, stored)) = input.split_first() else { return false };
         decode(&layouts[usize::from(number) % layouts.len()], stored)
     });
+}
+
+/// Any bytes as a Blosc chunk of which a few rows are fetched through its table of blocks.
+#[test]
+fn block_tables() {
+    let runtime = AssertUnwindSafe(background_runtime());
+    let chain = |(compressor, shuffle, block_bytes): (&str, &str, u32)| {
+        let settings = json!({ "cname": compressor, "clevel": 5, "shuffle": shuffle, "typesize": 4,
+            "blocksize": block_bytes });
+        written(json!([bytes("little"), codec("blosc", settings)]))
+    };
+    let chains =
+        [("zstd", "shuffle", 256), ("zstd", "bitshuffle", 600), ("lz4", "noshuffle", 0)].map(chain);
+    for_each_mutation!(&numbered(&chains), |input: &[u8]| {
+        let Some((&number, stored)) = input.split_first() else { return false };
+        let metadata = array(&chains[usize::from(number) % chains.len()].0);
+        let part = read_box(&runtime, &metadata, stored, [1..2, 1..4, 0..53]);
+        let whole = read_box(&runtime, &metadata, stored, SHAPE.map(|len| 0..len));
+        let rows = 4 * 7 * 53..4 * 10 * 53;
+        part.zip(whole).inspect(|(part, whole)| assert_eq!(part, &whole[rows])).is_some()
+    });
+}
+
+/// The elements in `region` of an array of one chunk, which is `stored`.
+fn read_box(
+    runtime: &Handle,
+    metadata: &Value,
+    stored: &[u8],
+    region: [Range<u64>; 3],
+) -> Option<Vec<u8>> {
+    let (store, _inside) = (Arc::new(InMemory::new()), runtime.enter());
+    futures::executor::block_on(store.put(&"c/0/0/0".into(), stored.to_vec().into())).unwrap();
+    let array = ZarrArray::new(&location(), String::new(), metadata);
+    let source =
+        array.source(ObjectReader::in_store(&location(), store), AbsentChunks::Error).unwrap();
+    let region = Region(region.into());
+    let len = 4 * region.elements();
+    read_within_memory(&source, Input { index: vec![0; 3], region }, len)
+}
+
+/// Reads `input` into a buffer of `len` bytes, and holds the source to the memory that it announces.
+fn read_within_memory(source: &dyn Source, input: Input, len: u64) -> Option<Vec<u8>> {
+    let (announced, mut into) = (source.read_memory(1, len).total_bytes(1), vec![0; len as usize]);
+    let read = within(announced, || read_chunks(source, &[input], &mut into, len as usize));
+    assert!(
+        !matches!(read, Err(Error::Storage(gridshift_storage::Error::Panicked { .. }))),
+        "{read:?}"
+    );
+    read.ok().map(|_| into)
 }
 
 /// Any bytes as a shard of a fixed layout.

@@ -9,6 +9,8 @@ mod shards;
 #[cfg(test)]
 mod tests;
 
+use std::ops::Range;
+
 use gridshift_grid::{
     AxisChunks, Input, Region,
     index::{length, unravel},
@@ -20,7 +22,7 @@ pub(crate) use self::layout::{ChunkLayout, numeric_type};
 use self::shards::Shards;
 use crate::{
     FetchedChunk, Result, SourceError, Wanted,
-    chunk_parts::{self, ChunkFetch, Decoded},
+    chunk_parts::{self, ChunkFetch, ChunkPlace, Decoded},
     codec::Decompressors,
     source::{ChunkReader, DecodeMemory, FetchedBytes, shared_versions},
 };
@@ -60,8 +62,7 @@ impl ZarrChunks {
 
     /// The index of the stored chunk that holds `input`.
     pub fn stored_index(&self, input: &Input) -> Vec<u64> {
-        let in_shard = self.layout.shards.as_ref().map(|shards| shards.locate(input).shard);
-        in_shard.unwrap_or_else(|| input.index.clone())
+        self.shard_of(input).unwrap_or_else(|| input.index.clone())
     }
 
     /// The key of the stored chunk with this `index`.
@@ -77,6 +78,28 @@ impl ZarrChunks {
     /// The key of the object that holds `input`. The inner chunks of a shard share one.
     pub fn key(&self, input: &Input) -> String {
         self.stored_key(&self.stored_index(input))
+    }
+
+    /// Like [`ChunkReader::place_of`], in the shard that is the object `key`, or that `range` of it.
+    pub async fn place_in_shard(
+        &self,
+        objects: &ObjectReader,
+        (key, range): (String, Option<&Range<u64>>),
+        (input, wanted): (&Input, &Wanted),
+    ) -> Result<Option<ChunkPlace<'_>>> {
+        let ChunkLayout { shards: Some(shards), codecs, .. } = &self.layout else {
+            return Ok(None);
+        };
+        let found = shards.find(objects, (&key, range), input).await?;
+        let place = found.map(|(listed, bytes)| ChunkPlace {
+            store: None,
+            key,
+            bytes,
+            listed,
+            version: listed,
+            codecs,
+        });
+        Ok(place.filter(|place| place.may_join(&self.layout.selection(input, wanted))))
     }
 }
 
@@ -156,6 +179,19 @@ impl ChunkReader for ZarrChunks {
             Some(shards) => shards.fetch(fetch, input, into).await,
             None => fetch.run(into).await,
         }
+    }
+
+    fn shard_of(&self, input: &Input) -> Option<Vec<u64>> {
+        self.layout.shards.as_ref().map(|shards| shards.locate(input).shard)
+    }
+
+    async fn place_of(
+        &self,
+        objects: &ObjectReader,
+        input: &Input,
+        wanted: &Wanted,
+    ) -> Result<Option<ChunkPlace<'_>>> {
+        self.place_in_shard(objects, (self.key(input), None), (input, wanted)).await
     }
 
     fn decode(

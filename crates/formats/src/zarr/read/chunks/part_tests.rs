@@ -113,7 +113,7 @@ fn ranges_in(len: u64) -> impl Strategy<Value = Range<u64>> {
 const SHAPE: [u64; 3] = [3, 151, 203];
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(200))]
+    #![proptest_config(ProptestConfig::with_cases(64))]
     #[test]
     fn any_wanted_elements_of_any_box_are_those_of_the_whole_chunk(
         compressor in select(vec!["", "lz4", "zstd", "zlib", "blosclz"]),

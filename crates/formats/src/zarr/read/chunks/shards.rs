@@ -4,20 +4,24 @@
 //! The format is in
 //! <https://zarr-specs.readthedocs.io/en/latest/v3/codecs/sharding-indexed/index.html>.
 
-use std::{collections::VecDeque, ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc};
 
-use gridshift_grid::{AxisChunks, Input, index::length};
+use gridshift_grid::{
+    AxisChunks, Input,
+    index::{length, product},
+};
 use gridshift_storage::{ByteSpan, ObjectReader, Version};
-use parking_lot::Mutex;
+use tokio::sync::OnceCell;
 
-use crate::{FetchedChunk, Result, SourceError, chunk_parts::ChunkFetch, codec::CodecPipeline};
+use crate::{
+    FetchedChunk, Result, SourceError, chunk_parts::ChunkFetch, codec::CodecPipeline,
+    lru::SingleFlightLru,
+};
 
 /// The memory in which a reader keeps the indexes of Zarr shards. It always keeps one.
 const SHARD_INDEX_CACHE_BYTES: u64 = 4 << 20;
-/// The most indexes that are cached, because the cache is searched linearly.
-const MAX_CACHED_INDEXES: u64 = 256;
 /// What a cached index takes beside its entries: chiefly its key.
-const BOOKKEEPING_BYTES: u64 = 2048;
+const BOOKKEEPING_BYTES: u64 = 1024;
 /// An array with more inner chunks in one shard is refused. Its index would pass 1 GiB.
 const MAX_INNER_CHUNKS: u64 = 1 << 26;
 /// The size of an index entry: an offset and a length.
@@ -33,8 +37,21 @@ pub(crate) struct Shards {
     index_at_start: bool,
     /// The most that one index takes, stored or decoded.
     index_bytes: u64,
-    /// The cached indexes, oldest first.
-    cache: Mutex<VecDeque<Arc<ShardIndex>>>,
+    cached_indexes: u64,
+    /// An absent shard has no index.
+    cache: SingleFlightLru<ShardId, Option<Arc<ShardIndex>>>,
+}
+
+/// The key of a shard's object, and where the shard starts and ends if it is only a range of that.
+type ShardId = (String, Option<(u64, u64)>);
+
+/// A shard's index as the cache has it.
+struct CachedIndex {
+    id: ShardId,
+    cell: Arc<OnceCell<Option<Arc<ShardIndex>>>>,
+    index: Option<Arc<ShardIndex>>,
+    /// Whether this lookup has read it.
+    is_fresh: bool,
 }
 
 /// Where an inner chunk lies.
@@ -46,7 +63,6 @@ pub(crate) struct InnerChunkLocation {
 }
 
 struct ShardIndex {
-    key: String,
     version: Version,
     /// The range of its object that the shard is.
     shard: Range<u64>,
@@ -75,8 +91,19 @@ impl Shards {
         let index_bytes = index_decoder
             .exact_stored_bytes(entries * ENTRY_BYTES)
             .ok_or("its shard indexes have no fixed size")?;
-        let cache = Mutex::default();
-        Ok(Self { cuts, inner_shape, index_decoder, index_at_start, index_bytes, cache })
+        let shards = product(cuts.iter().map(AxisChunks::count));
+        let cached_indexes =
+            (SHARD_INDEX_CACHE_BYTES / (index_bytes + BOOKKEEPING_BYTES)).min(shards).max(1);
+        let cache = SingleFlightLru::new(cached_indexes as usize);
+        Ok(Self {
+            cuts,
+            inner_shape,
+            index_decoder,
+            index_at_start,
+            index_bytes,
+            cached_indexes,
+            cache,
+        })
     }
 
     pub(crate) fn locate(&self, input: &Input) -> InnerChunkLocation {
@@ -100,12 +127,37 @@ impl Shards {
 
     /// The most that the cache takes.
     pub(crate) fn cache_bytes(&self) -> u64 {
-        self.cache_capacity() * (self.index_bytes + BOOKKEEPING_BYTES)
+        self.cached_indexes * (self.index_bytes + BOOKKEEPING_BYTES)
     }
 
-    fn cache_capacity(&self) -> u64 {
-        (SHARD_INDEX_CACHE_BYTES / (self.index_bytes + BOOKKEEPING_BYTES))
-            .clamp(1, MAX_CACHED_INDEXES)
+    /// The index of the shard `key`, which is read unless it is cached or being read.
+    async fn index(
+        &self,
+        objects: &ObjectReader,
+        (key, range): (&str, Option<&Range<u64>>),
+        place: &InnerChunkLocation,
+    ) -> Result<CachedIndex> {
+        let id = (key.to_owned(), range.map(|range| (range.start, range.end)));
+        let (cell, mut is_fresh) = (self.cache.cell(id.clone()), false);
+        let load = || {
+            is_fresh = true;
+            self.load(objects, (key, range), place)
+        };
+        let index = cell.get_or_try_init(load).await?.clone();
+        Ok(CachedIndex { id, cell, index, is_fresh })
+    }
+
+    /// The version of a shard, and the bytes of `input` in that version of its object. The index may be
+    /// stale. `None` if it has no sound entry for `input`.
+    pub(crate) async fn find(
+        &self,
+        objects: &ObjectReader,
+        shard: (&str, Option<&Range<u64>>),
+        input: &Input,
+    ) -> Result<Option<(Version, Range<u64>)>> {
+        let place = self.locate(input);
+        let index = self.index(objects, shard, &place).await?.index;
+        Ok(index.and_then(|index| Some((index.version, index.bytes_of(place.entry)?))))
     }
 
     /// Fetches `input` from the shard that `shard` names. That of a virtual array may be only a range of
@@ -117,23 +169,23 @@ impl Shards {
         mut into: Option<&mut [u8]>,
     ) -> Result<FetchedChunk> {
         let (ChunkFetch { objects, key, place: range, .. }, place) = (shard, self.locate(input));
-        let is_wanted = |index: &&Arc<ShardIndex>| {
-            index.key == key && range.is_none_or(|range| *range == index.shard)
-        };
-        let cached = self.cache.lock().iter().rev().find(is_wanted).cloned();
-        // Any failure with a cached index may mean that it is stale, so the index is then read
-        // again.
-        if let Some(index) = cached
-            && let Ok(chunk) = index.follow(shard, place.entry, into.as_deref_mut()).await
-        {
-            return Ok(chunk);
+        let mut is_second_try = false;
+        loop {
+            let cached = self.index(objects, (key, range), &place).await?;
+            let outcome = match &cached.index {
+                Some(index) => index.follow(shard, place.entry, into.as_deref_mut()).await,
+                None => (shard.check)(Version::ABSENT, 0)
+                    .map(|()| FetchedChunk::stored(Version::ABSENT, None)),
+            };
+            if outcome.is_ok() && cached.index.is_some() {
+                return outcome;
+            }
+            // Any failure may mean that the index is stale, and an absent shard may have been written.
+            self.cache.forget_cell(&cached.id, &cached.cell);
+            if cached.is_fresh || std::mem::replace(&mut is_second_try, true) {
+                return outcome;
+            }
         }
-        let Some(index) = self.load(objects, (key, range), &place).await? else {
-            (shard.check)(Version::ABSENT, 0)?;
-            return Ok(FetchedChunk::stored(Version::ABSENT, None));
-        };
-        self.remember(&index);
-        index.follow(shard, place.entry, into).await
     }
 
     /// Whether the shard `key`, which was listed in this `version`, holds `input`. Reads only its index.
@@ -144,13 +196,11 @@ impl Shards {
         input: &Input,
     ) -> Result<bool> {
         let place = self.locate(input);
-        let is_wanted = |index: &&Arc<ShardIndex>| index.key == key && index.version == version;
-        let mut index = self.cache.lock().iter().rev().find(is_wanted).cloned();
-        if index.is_none() {
-            index = self
-                .load(objects, (key, None), &place)
-                .await?
-                .inspect(|index| self.remember(index));
+        let CachedIndex { id, cell, mut index, is_fresh } =
+            self.index(objects, (key, None), &place).await?;
+        if !is_fresh && index.as_ref().is_none_or(|index| index.version != version) {
+            self.cache.forget_cell(&id, &cell);
+            index = self.index(objects, (key, None), &place).await?.index;
         }
         Ok(index.is_some_and(|index| index.entries[place.entry] != NOT_STORED))
     }
@@ -185,20 +235,18 @@ impl Shards {
         let stored = body.read().await?;
         let into = bytemuck::cast_slice_mut(&mut entries);
         self.index_decoder.decode_all(stored, &shape, into).map_err(corrupt)?;
-        Ok(Some(Arc::new(ShardIndex { key: key.to_owned(), version, shard, entries })))
-    }
-
-    fn remember(&self, index: &Arc<ShardIndex>) {
-        let mut cache = self.cache.lock();
-        cache.retain(|other| (&other.key, other.shard.start) != (&index.key, index.shard.start));
-        if cache.len() as u64 == self.cache_capacity() {
-            cache.pop_front();
-        }
-        cache.push_back(Arc::clone(index));
+        Ok(Some(Arc::new(ShardIndex { version, shard, entries })))
     }
 }
 
 impl ShardIndex {
+    /// The bytes of the object that `entry` points to. `None` if it is absent, or points outside the shard.
+    fn bytes_of(&self, entry: usize) -> Option<Range<u64>> {
+        let [offset, len] = self.entries[entry];
+        let end = offset.checked_add(len).filter(|&end| len > 0 && end <= length(&self.shard))?;
+        Some(self.shard.start + offset..self.shard.start + end)
+    }
+
     /// Fetches what `entry` points to. Fails unless the shard is still of this index's version.
     async fn follow(
         &self,
@@ -206,21 +254,19 @@ impl ShardIndex {
         entry: usize,
         into: Option<&mut [u8]>,
     ) -> Result<FetchedChunk> {
-        let (ChunkFetch { objects, key, .. }, [offset, len]) = (shard, self.entries[entry]);
+        let ChunkFetch { objects, key, .. } = shard;
         let check = |version, object_bytes| {
             if version != self.version {
                 return Err(gridshift_storage::Error::Changing(objects.address(key)).into());
             }
             (shard.check)(version, object_bytes)
         };
-        if [offset, len] == NOT_STORED {
+        if self.entries[entry] == NOT_STORED {
             check(objects.version(key).await?, u64::MAX)?;
             return Ok(FetchedChunk::stored(self.version, None));
         }
-        if len == 0 || offset.checked_add(len).is_none_or(|end| end > length(&self.shard)) {
-            return Err(SourceError::corrupt(objects.address(key), "its index points outside it"));
-        }
-        let start = self.shard.start + offset;
-        ChunkFetch { place: Some(&(start..start + len)), check: &check, ..shard }.run(into).await
+        let outside = || SourceError::corrupt(objects.address(key), "its index points outside it");
+        let bytes = self.bytes_of(entry).ok_or_else(outside)?;
+        ChunkFetch { place: Some(&bytes), check: &check, ..shard }.run(into).await
     }
 }
