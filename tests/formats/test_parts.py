@@ -178,7 +178,7 @@ def test_any_selection_has_xarrays_values(cluster, stored, layout, selection, ch
 
 @pytest.mark.parametrize(
     ("layout", "selection", "per_step"),
-    [("blosc", {}, 1), ("blosc", ROWS, 2), ("plain", ROWS, 1)],
+    [("blosc", {}, 1), ("blosc", ROWS, 2), ("plain", ROWS, 1), ("shards", {}, 4)],
 )
 def test_a_step_takes_few_requests(tmp_path, new_cluster, stored, layout, selection, per_step):
     with serving(stored(layout)[0]) as (url, sent):

@@ -28,6 +28,7 @@ fn main() -> Result<(), InvalidRequest> {
         ],
         encoding: Encoding::plain(Dtype::F32),
         parts: None,
+        shard_shape: None,
     };
     let dataset = Dataset {
         variables: [("t2m".into(), variable)].into(),

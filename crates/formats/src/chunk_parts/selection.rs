@@ -14,7 +14,7 @@ pub(crate) struct ChunkSelection {
     /// The elements that the chunk stores.
     pub chunk: Region,
     /// The elements that the caller's buffer has room for, in C order. They lie in the chunk.
-    held: Region,
+    pub held: Region,
     wanted: Wanted,
     /// Whether the buffer holds the whole chunk, and all of that is wanted but its padding.
     pub is_all: bool,
@@ -83,12 +83,14 @@ impl ChunkSelection {
         Self::new(self.chunk.clone(), &self.held, &Wanted::ALL, &[])
     }
 
+    /// The smallest box around the wanted elements, if there are any.
+    pub fn hull(&self) -> Option<Region> {
+        if self.is_all { Some(self.held.clone()) } else { self.wanted.hull(&self.held) }
+    }
+
     /// The numbers of the held elements, from the first that is wanted to the last.
     pub fn span(&self) -> Range<usize> {
-        if self.is_all {
-            return 0..self.held.elements() as usize;
-        }
-        let Some(hull) = self.wanted.hull(&self.held) else { return 0..0 };
+        let Some(hull) = self.hull() else { return 0..0 };
         let (mut first, mut last) = (0, 0);
         for (held, hull) in self.held.0.iter().zip(&hull.0) {
             first = first * length(held) + (hull.start - held.start);

@@ -305,8 +305,14 @@ impl FileSetCatalog {
         };
         let (dims, chunks): (_, Vec<_>) = joined.dims.iter().filter_map(chunks).unzip();
         let shape = chunks.iter().map(AxisChunks::extent).collect();
-        let variable =
-            Variable { dims, shape, chunks, encoding: first.encoding.clone(), parts: None };
+        let variable = Variable {
+            dims,
+            shape,
+            chunks,
+            encoding: first.encoding.clone(),
+            parts: None,
+            shard_shape: None,
+        };
         let attributes = self.schema.variable_attributes[&parts[0]].clone();
         let lengths = parts.iter().map(|part| {
             let Variable { dims, shape, .. } = &self.schema.dataset.variables[part];

@@ -190,8 +190,14 @@ impl LiteralCatalog {
         };
         let mut catalog =
             Self { schema: SourceSchema::default(), coordinates: BTreeMap::new(), array };
-        let variable =
-            Variable { dims: dims.clone(), shape: shape.clone(), chunks, encoding, parts: None };
+        let variable = Variable {
+            dims: dims.clone(),
+            shape: shape.clone(),
+            chunks,
+            encoding,
+            parts: None,
+            shard_shape: None,
+        };
         catalog.schema.add_variable(Literal::VARIABLE, variable, attributes);
         for (name, values) in &literal.coordinates {
             let along =

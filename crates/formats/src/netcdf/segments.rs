@@ -56,7 +56,9 @@ pub(super) fn describe(
     // A scalar is stored with one axis.
     chunks.truncate(sequence.dims.len());
     let shape = chunks.iter().map(gridshift_grid::AxisChunks::extent).collect();
-    let variable = Variable { dims: sequence.dims.clone(), shape, chunks, encoding, parts: None };
+    let parts = array.parts(chunks.len());
+    let variable =
+        Variable { dims: sequence.dims.clone(), shape, chunks, encoding, parts, shard_shape: None };
     Ok((variable, attributes, array))
 }
 

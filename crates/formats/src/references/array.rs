@@ -2,12 +2,12 @@
 
 use std::ops::Range;
 
-use gridshift_grid::{AxisChunks, Dtype, Encoding, Region, Shared, index::product};
+use gridshift_grid::{AxisChunks, ChunkParts, Dtype, Encoding, Region, Shared, index::product};
 use gridshift_plan::ValidRange;
 use gridshift_storage::Version;
 use serde::{Deserialize, Serialize};
 
-use super::StoredArray;
+use super::{StoredArray, memory::FileLayouts};
 use crate::{Attributes, cf::valid_range};
 
 /// A set of files is refused if one input chunk would be made of more stored chunks than this.
@@ -91,6 +91,11 @@ impl ReferencedArray {
             _ => AxisChunks::from_lengths(lengths),
         };
         chunks
+    }
+
+    /// How the input chunks can be read in parts, if they can. `rank` is the variable's.
+    pub fn parts(&self, rank: usize) -> Option<ChunkParts> {
+        Some(ChunkParts::new(0..rank, FileLayouts::of(self).ok()?.part_bytes()?))
     }
 
     /// Drops the files that hold nothing of `region`.

@@ -13,6 +13,7 @@ mod array;
 mod btree;
 #[cfg(test)]
 mod fuzz;
+mod memory;
 mod reader;
 mod stored;
 

@@ -15,6 +15,7 @@ use gridshift_storage::{AccessCheck, Error as StorageError, Location, ObjectRead
 use super::{
     ChunkIndex, ReferencedArray, Segment, StoredArray,
     btree::{BTreeCache, IndexedFile},
+    memory::{FileLayouts, TRAILER_BYTES},
     stored::ChunkReference,
 };
 use crate::{
@@ -26,9 +27,6 @@ use crate::{
     source::{ChunkReader, DecodeMemory, FetchedBytes, shared_versions},
 };
 
-/// The length of what was fetched of a stored chunk, and its skipped filters, as two little-endian `u32`. A length of 0
-/// stands for a chunk that was never written.
-const TRAILER_BYTES: usize = 8;
 /// The length of a stored chunk must fit a trailer, with what a fetch adds to it.
 const MAX_STORED_BYTES: u64 = u32::MAX as u64 - 64;
 /// An upper bound on the codec pipeline, the regions and the masks of one stored chunk.
@@ -42,13 +40,7 @@ pub(crate) struct ReferenceReader {
     variable: String,
     absent: AbsentChunks,
     index: BTreeCache,
-    /// Enough for an input chunk of any file.
-    memory: DecodeMemory,
-    max_range_bytes: u64,
-    /// The most that fetching one stored chunk allocates.
-    fetching_bytes: u64,
-    /// For each segment, the room that one stored chunk has in a buffer.
-    rooms: Vec<usize>,
+    layouts: FileLayouts,
     last: LastChunk,
 }
 
@@ -59,41 +51,27 @@ impl ReferenceReader {
         variable: &str,
         absent: AbsentChunks,
     ) -> Result<Self, String> {
-        let mut memory =
-            DecodeMemory { buffered_bytes: TRAILER_BYTES as u64, ..DecodeMemory::default() };
-        let (mut max_range_bytes, mut fetching_bytes, mut rooms) = (0, 0, Vec::new());
-        for segment in &*array.segments {
-            let (codecs, chunk_bytes) = (segment.stored.codecs(0)?, segment.stored.chunk_bytes());
-            let own = chunk_parts::decode_memory(&codecs, chunk_bytes, chunk_bytes);
-            rooms.push(own.buffered_bytes as usize);
-            let buffered = array
-                .chunks_per_input(segment)
-                .saturating_mul(own.buffered_bytes + TRAILER_BYTES as u64);
-            let unpacked = segment.packing.as_ref().map_or(0, |packing| {
-                chunk_bytes / packing.dtype.bytes() as u64 * array.dtype.bytes() as u64
-            });
-            let scratch = chunk_bytes + unpacked + own.scratch_bytes;
-            max_range_bytes = max_range_bytes.max(codecs.max_stored_bytes(chunk_bytes));
-            fetching_bytes =
-                fetching_bytes.max(chunk_parts::fetch_heap_bytes(&codecs, chunk_bytes));
-            memory.buffered_bytes = memory.buffered_bytes.max(buffered);
-            memory.scratch_bytes = memory.scratch_bytes.max(scratch);
-            memory.heap_bytes = memory.heap_bytes.max(own.heap_bytes);
-        }
-        memory.heap_bytes += CHUNK_STATE_BYTES + BTreeCache::cache_bytes(array.steps.len());
-        let (variable, index) = (variable.to_owned(), BTreeCache::default());
-        let last = LastChunk::default();
-        Ok(Self {
-            array,
-            variable,
-            absent,
-            index,
-            memory,
-            max_range_bytes,
-            fetching_bytes,
-            rooms,
-            last,
-        })
+        let (layouts, variable) = (FileLayouts::of(&array)?, variable.to_owned());
+        let (index, last) = Default::default();
+        Ok(Self { array, variable, absent, index, layouts, last })
+    }
+
+    /// The number of the segment that holds `input`, its region in that file, and the `wanted` elements of
+    /// each stored chunk behind it.
+    fn selections(
+        &self,
+        input: &Input,
+        wanted: &Wanted,
+    ) -> (usize, Region, impl DoubleEndedIterator<Item = ChunkSelection> + Send + use<'_>) {
+        let (number, region) = self.array.locate(&input.region);
+        let (stored, wanted) =
+            (&self.array.segments[number].stored, wanted.moved(&input.region, &region));
+        let clip = self.layouts.of_segment(number).is_clipped.then(|| region.clone());
+        let selections = stored.chunks_in(&region).map(move |chunk| {
+            let held = clip.as_ref().and_then(|clip| clip.intersect(&chunk));
+            ChunkSelection::new(chunk.clone(), &held.unwrap_or(chunk), &wanted, &stored.shape)
+        });
+        (number, region, selections)
     }
 }
 
@@ -107,15 +85,17 @@ impl ChunkReader for ReferenceReader {
     }
 
     fn max_range_bytes(&self) -> u64 {
-        self.max_range_bytes
+        self.layouts.max_range_bytes()
     }
 
-    fn decode_memory(&self, _: u64) -> DecodeMemory {
-        self.memory
+    fn decode_memory(&self, chunk_bytes: u64) -> DecodeMemory {
+        let mut memory = self.layouts.decode_memory(chunk_bytes / self.element_bytes() as u64);
+        memory.heap_bytes += CHUNK_STATE_BYTES + BTreeCache::cache_bytes(self.array.steps.len());
+        memory
     }
 
     fn fetch_heap_bytes(&self) -> u64 {
-        BTreeCache::lookup_bytes(self.array.steps.len()) + self.fetching_bytes
+        BTreeCache::lookup_bytes(self.array.steps.len()) + self.layouts.fetch_heap_bytes()
     }
 
     fn name(&self, input: &Input) -> String {
@@ -153,14 +133,14 @@ impl ChunkReader for ReferenceReader {
         wanted: &Wanted,
         mut into: Option<&mut [u8]>,
     ) -> Result<FetchedChunk> {
-        let (number, region) = self.array.locate(&input.region);
+        let (number, region, selections) = self.selections(input, wanted);
         let segment = &self.array.segments[number];
         let file = IndexedFile { objects, key: &segment.key, number, stored: &segment.stored };
         let (mut listed, mut contents, mut filled) = (None, Version::ABSENT, 0);
-        let (wanted, mut is_part) = (wanted.moved(&input.region, &region), false);
-        for chunk in segment.stored.chunks_in(&region) {
-            let selection = segment.stored.selection(&chunk, &wanted);
-            let rest = into.as_deref_mut().map(|into| &mut into[filled..][..self.rooms[number]]);
+        let room = self.layouts.of_segment(number).decode_memory(region.elements()).buffered_bytes;
+        let mut is_part = false;
+        for selection in selections {
+            let rest = into.as_deref_mut().map(|into| &mut into[filled..][..room as usize]);
             let found = fetch((&self.index, &self.last), file, &selection, rest).await?;
             if *listed.get_or_insert(found.listed) != found.listed {
                 return Err(StorageError::Changing(objects.address(&segment.key)).into());
@@ -186,11 +166,10 @@ impl ChunkReader for ReferenceReader {
 
     /// This reader does its own filling, so every chunk counts as present if it fills.
     async fn is_present(&self, objects: &ObjectReader, input: &Input) -> Result<bool> {
-        let (number, region) = self.array.locate(&input.region);
+        let (number, _, selections) = self.selections(input, &Wanted::ALL);
         let Segment { key, stored, doubtful, .. } = &self.array.segments[number];
         let file = IndexedFile { objects, key, number, stored };
-        for chunk in stored.chunks_in(&region) {
-            let selection = stored.selection(&chunk, &Wanted::ALL);
+        for selection in selections {
             if fetch((&self.index, &self.last), file, &selection, None).await?.chunk.len.is_none() {
                 return Ok(self.absent == AbsentChunks::Fill);
             }
@@ -212,18 +191,16 @@ impl ChunkReader for ReferenceReader {
     ) -> Result<Decoded, String> {
         // The bytes may come from the local cache, so the trailers are not trusted.
         const DAMAGED: &str = "its fetched copy is damaged";
-        let (number, region) = self.array.locate(&input.region);
+        let (number, region, selections) = self.selections(input, wanted);
         let segment = &self.array.segments[number];
         let packing = segment.packing.as_deref().map(|packing| (packing, self.array.dtype));
         let mut decoder = ChunkDecoder { stored: &segment.stored, packing, scratch, decompressors };
-        let wanted = wanted.moved(&input.region, &region);
-        for chunk in segment.stored.chunks_in(&region).rev() {
+        for selection in selections.rev() {
             let (before, trailer) = buffer[..len].split_last_chunk().ok_or(DAMAGED)?;
             let trailer = u64::from_le_bytes(*trailer);
             let (stored_len, skipped_filters) = (trailer as u32 as usize, (trailer >> 32) as u32);
             len = before.len().checked_sub(stored_len).ok_or(DAMAGED)?;
             let bytes = ChunkBytes { buffer: &mut buffer[len..], len: stored_len, skipped_filters };
-            let selection = segment.stored.selection(&chunk, &wanted);
             if decoder.decode_into(&selection, bytes, &region, into)? == Decoded::LacksParts {
                 return Ok(Decoded::LacksParts);
             }
@@ -232,9 +209,7 @@ impl ChunkReader for ReferenceReader {
     }
 
     fn part_axes(&self, rank: usize) -> Option<Vec<usize>> {
-        let has_parts =
-            |segment: &Segment| segment.stored.codecs(0).is_ok_and(|own| own.parts().is_some());
-        self.array.segments.first().is_some_and(has_parts).then(|| (0..rank).collect())
+        self.layouts.part_bytes().map(|_| (0..rank).collect())
     }
 
     /// How a file is unpacked depends on the other files, and on whether its valid range is applied.
@@ -379,13 +354,13 @@ impl ChunkDecoder<'_> {
         region: &Region,
         into: &mut [u8],
     ) -> Result<Decoded, String> {
-        let (stored, chunk, span) = (self.stored, &selection.chunk, selection.span());
-        let count = chunk.elements() as usize;
+        let (stored, held, span) = (self.stored, &selection.held, selection.span());
+        let count = held.elements() as usize;
         let width = self.packing.map_or(stored.dtype, |(_, dtype)| dtype).bytes();
         let (packed, scratch) =
             self.scratch.split_at_mut(self.packing.map_or(0, |_| count * stored.dtype.bytes()));
         let (spare, scratch) = scratch.split_at_mut(count * width);
-        let values = if chunk == region { &mut *into } else { &mut *spare };
+        let values = if held == region { &mut *into } else { &mut *spare };
         let elements = if self.packing.is_some() { &mut *packed } else { &mut *values };
         if len == 0 {
             let fill = native_bytes(stored.fill, stored.dtype);
@@ -409,20 +384,22 @@ impl ChunkDecoder<'_> {
             let bytes = |width| span.start * width..span.end * width;
             unpack(packing, &packed[bytes(stored.dtype.bytes())], dtype, &mut values[bytes(width)]);
         }
-        if chunk != region {
-            copy_overlap((spare, chunk), (into, region), width);
+        if held != region
+            && let Some(shared) = selection.hull().and_then(|hull| hull.intersect(region))
+        {
+            copy_box(&shared, (spare, held), (into, region), width);
         }
         Ok(Decoded::Complete)
     }
 }
 
-/// Copies the elements that two arrays share. Each comes with the region that it holds.
-fn copy_overlap(
+/// Copies the elements `shared` from one array to another. Each comes with the region that it holds.
+fn copy_box(
+    shared: &Region,
     (from, source): (&[u8], &Region),
     (to, target): (&mut [u8], &Region),
     width: usize,
 ) {
-    let Some(shared) = source.intersect(target) else { return };
     let mut strides = Vec::with_capacity(shared.0.len());
     let (mut first_from, mut first_to, mut from_stride, mut to_stride) = (0, 0, 1, 1);
     for ((shared, source), target) in shared.0.iter().zip(&source.0).zip(&target.0).rev() {
@@ -460,7 +437,7 @@ pub(crate) async fn read_region(
     let (memory, last) =
         (chunk_parts::decode_memory(&codecs, chunk_bytes, chunk_bytes), &LastChunk::default());
     let fetch = |chunk| async move {
-        let selection = stored.selection(&chunk, &Wanted::ALL);
+        let selection = ChunkSelection::of_all(&chunk, &Wanted::ALL);
         let mut buffer = vec![0; memory.buffered_bytes as usize];
         let found = fetch((index, last), file, &selection, Some(&mut buffer)).await?;
         Result::<_>::Ok((selection, found, buffer))

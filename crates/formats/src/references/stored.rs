@@ -9,11 +9,7 @@ use gridshift_grid::{
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use crate::{
-    Wanted,
-    chunk_parts::ChunkSelection,
-    codec::{self, CodecPipeline},
-};
+use crate::codec::{self, CodecPipeline};
 
 /// An array that is not chunked is read in ranges of at most this size.
 const MAX_RANGE_BYTES: u64 = 4 << 20;
@@ -200,11 +196,6 @@ impl StoredArray {
                 });
             Region(ranges.collect())
         })
-    }
-
-    /// The `wanted` elements of the stored `chunk`.
-    pub(super) fn selection(&self, chunk: &Region, wanted: &Wanted) -> ChunkSelection {
-        ChunkSelection::new(chunk.clone(), chunk, wanted, &self.shape)
     }
 
     /// The reference of a `chunk` of a contiguous array.

@@ -252,9 +252,9 @@ impl<R: ChunkReader> ChunkSource<R> {
         (buffer, scratch): (&mut [u8], &mut [u8]),
         decompressors: &mut Decompressors,
     ) -> Result<()> {
-        let (wanted, axes) =
-            (wanted.within(&input.region), self.resolver.part_axes(input.region.0.len()));
-        let halves = |wanted: &Wanted| wanted.halves(axes.iter().flatten().copied());
+        let (wanted, rank) = (wanted.within(&input.region), input.region.0.len());
+        let axes = self.resolver.part_axes(rank).unwrap_or_else(|| (0..rank).collect());
+        let halves = |wanted: &Wanted| wanted.halves(axes.iter().copied());
         let mut steps = halves(&wanted).map_or_else(|| vec![wanted], Vec::from);
         while let Some(wanted) = &steps.pop() {
             let chunk = self.fetch_now((input, wanted), into, buffer)?;

@@ -34,6 +34,7 @@ impl SyntheticCatalog {
             chunks: chunks.map(|(len, step)| AxisChunks::regular(len, step)).collect(),
             encoding: encoding(Dtype::F32, f32::NAN.to_bits().into(), VARIABLE),
             parts: None,
+            shard_shape: None,
         };
         schema.add_variable(VARIABLE, variable, attributes_of(VARIABLE));
         for (dim, len) in DIMS.into_iter().zip(shape) {

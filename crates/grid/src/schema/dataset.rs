@@ -62,6 +62,8 @@ pub struct Variable {
     pub encoding: Encoding,
     /// Set if a part of every input chunk can be read without the rest.
     pub parts: Option<ChunkParts>,
+    /// If input chunks are stored together in shards, the longest shard along each axis.
+    pub shard_shape: Option<Vec<u64>>,
 }
 
 /// A catalog's promise that the input chunks of a variable can be read in parts (journal 4100).

@@ -11,7 +11,7 @@ use super::{
     build::{StageBuilder, needs_copy},
     commits::{self, StageBytes},
     groupings::Groupings,
-    push_down, sharding,
+    push_down, sharding, source_shards,
     stage::in_source_order,
     stripes::Stripes,
     tile_size::{self, TileRules},
@@ -304,6 +304,7 @@ impl StageBuilder<'_> {
         if !is_linked || is_large_map && !is_read_later && !self.graph.is_for_updates {
             commits::merge_slices(&mut axes, time, &requests[time], &bytes);
         }
+        source_shards::merge_slices(&mut axes, time, self.graph.dataset, pipeline);
         let stripes = Stripes::new(self.graph.dataset, pipeline);
         axes.iter_mut().enumerate().for_each(|(at, axis)| axis.parts = stripes.along(at));
         if may_cut_space {

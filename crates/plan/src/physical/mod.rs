@@ -25,6 +25,7 @@ mod regroup;
 mod result_period;
 mod series_copy;
 mod sharding;
+mod source_shards;
 mod stage;
 mod stripes;
 mod tile_size;

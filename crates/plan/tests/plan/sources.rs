@@ -18,6 +18,7 @@ pub fn source(axes: &[(&str, u64, u64)]) -> Dataset {
         chunks: axes.iter().map(|(_, len, step)| AxisChunks::regular(*len, *step)).collect(),
         encoding: Encoding::plain(Dtype::F32),
         parts: None,
+        shard_shape: None,
     };
     Dataset { variables: [("t2m".into(), variable)].into(), ..Dataset::default() }
 }

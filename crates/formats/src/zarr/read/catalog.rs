@@ -404,8 +404,14 @@ impl GroupMember {
         let layout = ChunkLayout::of(&array).map_err(unsupported)?;
         let mut descriptor = ZarrArray::new(location, folder, array.metadata());
         descriptor.fingerprint.variable = Some(fingerprint);
-        let variable =
-            Variable { dims, shape, parts: layout.parts(), chunks: layout.chunks, encoding };
+        let variable = Variable {
+            dims,
+            shape,
+            parts: layout.parts(),
+            shard_shape: layout.shard_shape(),
+            chunks: layout.chunks,
+            encoding,
+        };
         Ok(Self::Variable(Box::new((variable, attributes, descriptor))))
     }
 }

@@ -88,6 +88,11 @@ impl ChunkLayout {
         Some(ChunkParts::new(self.stored_axes(), part_bytes))
     }
 
+    /// The longest shard along each axis, if there are shards.
+    pub(crate) fn shard_shape(&self) -> Option<Vec<u64>> {
+        Some(self.shards.as_ref()?.cuts.iter().map(AxisChunks::longest).collect())
+    }
+
     /// The `wanted` elements of `input`, in its chunk.
     pub(crate) fn selection(&self, input: &Input, wanted: &Wanted) -> ChunkSelection {
         let axes = self.chunks.iter().zip(&input.index);
