@@ -178,7 +178,7 @@ def test_any_selection_has_xarrays_values(cluster, stored, layout, selection, ch
 
 @pytest.mark.parametrize(
     ("layout", "selection", "per_step"),
-    [("blosc", {}, 1), ("blosc", ROWS, 2), ("plain", ROWS, 1), ("shards", {}, 4)],
+    [("blosc", {}, 1), ("blosc", ROWS, 2), ("plain", ROWS, 1), ("shards", {}, 6)],
 )
 def test_a_step_takes_few_requests(tmp_path, new_cluster, stored, layout, selection, per_step):
     with serving(stored(layout)[0]) as (url, sent):
@@ -237,3 +237,24 @@ def test_the_local_cache_serves_a_part_only_to_its_region(tmp_path, new_cluster,
             least, most = {"none": (0, 0.02), "some": (0.04, 0.1), "all": (0.9, 1.1)}[share]
             assert least <= sum(of_chunks(sent)) / stored_bytes(path) <= most, (number, sent)
             wait_until(lambda: not cluster.status()["nodes"][0]["memory_used_bytes"], "the copies")
+
+
+@pytest.mark.parametrize("encoding", [{}, {"compression": "blosc_zstd"}], ids=["plain", "blosc"])
+def test_large_netcdf_chunks_are_clipped(tmp_path, new_cluster, encoding):
+    """The two files are packed differently, so readers unpack them. Chunks reach past the edge."""
+    shape, files = (3, 2300, 2000), []
+    for number in range(2):
+        values = np.random.default_rng(number).integers(0, 3000, shape) / 4 + 1000 * number
+        times = {"time": xr.date_range(f"2020-01-0{1 + 3 * number}", periods=3)}
+        packed = PACKED | {"scale_factor": 0.25, "add_offset": 100.0 * number}
+        files.append(tmp_path / f"{number}.nc")
+        xr.Dataset({"t2m": (DIMS, values)}, times).to_netcdf(
+            files[-1], encoding={"t2m": packed | encoding | {"chunksizes": (2, *shape[1:])}}
+        )
+    options = {"cluster": new_cluster(2, "--memory=1GiB").location, "temp_store": tmp_path}
+    ours = gridshift.source(tmp_path / "*.nc")["t2m"]
+    theirs = xr.concat([xr.load_dataset(file) for file in files], "time")["t2m"]
+    assert ours.isel(ROWS).max("time").plan().bytes_read < theirs.nbytes / 5
+    for selection in ({}, ROWS, {"time": slice(1, 5), "longitude": slice(7, 9)}):
+        found = ours.isel(selection).max("time").compute(**options)
+        np.testing.assert_array_equal(found, theirs.isel(selection).max("time"))

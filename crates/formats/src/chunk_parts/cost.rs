@@ -74,8 +74,9 @@ impl ChunkTraits {
             let end = run.end.next_multiple_of(part_bytes).min(chunk_bytes);
             (run.start - run.start % part_bytes..end, ())
         });
-        // The request for the head is set against that for the whole chunk.
+        // The head counts as two requests, since the parts must wait for it. One is set against the request
+        // for the whole chunk.
         let costs = merge(parts, request_bytes).map(|(range, ())| request_bytes + length(&range));
-        costs.sum::<u64>() + (self.head_bytes as f64 / share) as u64 <= chunk_bytes
+        costs.sum::<u64>() + request_bytes + (self.head_bytes as f64 / share) as u64 <= chunk_bytes
     }
 }

@@ -40,6 +40,20 @@ fn a_year_of_large_chunks_is_cut_into_stripes_that_read_little_twice() {
 }
 
 #[test]
+fn the_inner_chunks_of_a_small_shard_stay_in_one_sub_shuffle() {
+    let sub_shuffles = |shard: Option<[u64; 3]>| {
+        let labels = times(0..8760, "hours since 2019-01-01", "standard");
+        let axes = [("time", 8760, 1), ("lat", 750, 75), ("lon", 1500, 75)];
+        let mut dataset = labelled(source(&axes), "time", labels);
+        dataset.variables.get_mut("t2m").unwrap().shard_shape = shard.map(Vec::from);
+        plan(&dataset, YEARLY_P90).unwrap().sub_shuffles()
+    };
+    assert!(sub_shuffles(None) > 10);
+    assert_eq!(sub_shuffles(Some([1, 750, 1500])), 1);
+    assert!((2..=3).contains(&sub_shuffles(Some([24, 375, 1500]))));
+}
+
+#[test]
 fn small_chunks_stay_whole() {
     let era5 = hourly(8760, &[("lat", 721), ("lon", 1440)]);
     let region = plan(&era5, &format!("--isel lat=100:180 {YEARLY_P90}")).unwrap();
