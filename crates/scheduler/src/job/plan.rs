@@ -278,15 +278,15 @@ impl JobPlan {
         self.physical.bytes_read() as f64 / self.physical.sub_shuffles().max(1) as f64
     }
 
-    /// The mean work on a sub-shuffle's input: halfway between what it reads and what it selects.
-    /// Chunks are read whole, but only the selection is shuffled, and either may take the time.
+    /// The mean work on a sub-shuffle's input: halfway between what it decodes and what it selects.
+    /// Whole chunks or parts are decoded, but only the selection is shuffled, and either may take the time.
     pub(crate) fn mean_work_bytes(&self) -> f64 {
         let selected =
             self.physical.stages().iter().map(|stage| {
                 stage.selection.elements() as f64 * stage.pipeline.element_bytes() as f64
             });
         let sub_shuffles = self.physical.sub_shuffles().max(1) as f64;
-        self.mean_input_bytes().midpoint(selected.sum::<f64>() / sub_shuffles)
+        (self.physical.bytes_decoded() as f64).midpoint(selected.sum::<f64>()) / sub_shuffles
     }
 
     /// The names of the result's Zarr groups: periods, or outputs that disagree about a dimension.
