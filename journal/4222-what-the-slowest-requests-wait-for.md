@@ -33,7 +33,7 @@ First, long jobs stopped widening their reads: 45 years of one place had filled 
 I expected "the whole chunk at its second use" to win, as in ski rental. In a variant of that model it was the worst, with a p95 of 8 to 10, since hot years then pay both prices.
 A cache that keeps parts gave 4.7, 5.7 and 5.6, with a median of 1.18 and slightly more metadata.
 
-I built the third rule, but meanwhile the cache had learnt to keep a region's part (ffa145ca). That needs no rule in the scheduler, so the third was dropped before it was timed or merged.
+I built the third rule, but meanwhile the cache had learnt to keep a region's part (ffa145ca). That needs no rule in the scheduler, so the third was dropped after one run, and never merged.
 The model's cache served any region that a part contains, and the real one serves only the same region. So the real one lies between that and the second row.
 
 The queue also still charged a region for whole chunks, so a place waited behind a globe that had come earlier. It now charges the parts and their two requests.
@@ -41,14 +41,15 @@ In the model, ordering by the true cost in place of the steps took 8 to 36% off 
 
 ## Measured
 
-Seed 1, eight nodes, uniform access, all answers right. **Each is a single run, and the cores limited all of them.**
+Seed 1 unless stated, eight nodes, uniform access, all answers right. **Each is a single run, and the cores limited all of them.**
 
 | Build | Day | Median | p95 | Bytes over needed | Requests for each step |
 |---|---|---|---|---|---|
 | Shared lookups, whole chunks only; unoptimised, on loaded cores | 120 requests | 3.66 | 22.0 | 3.34 | 3.06 |
 | Also parts, and long jobs do not widen; on four quiet cores | 72 requests | 2.63 | 13.2 (strict model 2.76) | 1.52 | 3.39 |
+| Also the new charge, and the third rule; unoptimised, on loaded cores | Seed 2, 40 requests, 60 steps a year | 2.40 | 4.68 (strict model 1.75) | 1.63 | 4.21 |
 
-**The new charge, and the cache of parts, were not timed.** The one run with the charge met its time limit before it reported.
+**The new charge was not timed by itself, and the cache of parts not at all.** The three days differ, so their waits cannot be compared.
 
 In the second, the six slowest were small regions and places in or just after the bursts. Five spent 7 to 10 s in the queue, and the store used 60 to 67% of its bytes meanwhile. Three met the loss of a node or came just after it, and were no slower than the others.
 
