@@ -22,3 +22,13 @@ The old rule for the last wave still widens gangs if nodes would be idle: 60 str
 ## Measurements
 
 `python -m bench.scale.stripes OLD NEW` is the benchmark. Its default year has chunks of 71 MB. The review's chunks of 8.3 MB are below the 16 MiB from which a chunk is striped, so nothing changes for them.
+
+A year of 730 steps of 71 MB in 8 stripes, alternately, on a machine with a load of about 90. The gain is that of parts, stripes and small gangs together.
+
+| Core-seconds a GB (seconds) | 0.8.0 | Now |
+|---|---|---|
+| 16 nodes | 3.26, 3.28, 3.24 (16.3, 21.2, 17.9) | 2.32, 2.47, 2.34 (10.8, 11.7, 12.8) |
+| 64 nodes, in gangs of 8 | not run | 4.16, 3.55 (13.2, 12.5) |
+
+So 16 nodes take 0.72 of 0.8.0's processor time, while they decode 1.05 times the input. 64 nodes take 1.6 times that of 16, since eight stripes are too few for them. 255 nodes were not run, and need the 28 stripes of `--grid 8400x8400` for gangs below ten.
+The least memory of the full-size job is 245 MiB, and was 3.0 GiB (`plan` on metadata alone).

@@ -25,3 +25,5 @@ The recipe says `time=8760` and not `time=year`. Calendar years are unequal, and
 |---|---|
 | Yearly 90th percentiles | 2.8, 1.9, 1.9 |
 | The series itself | 3.4, 2.5, 2.2 |
+
+From S3 with 30 ms for each request and 200 MB/s, with an optimised build, the percentiles took 2.6, 3.2 and 2.6 s, and the series 3.3, 4.0 and 3.8 s. Both fetched 128 MB, and wrote to a folder.
