@@ -11,7 +11,6 @@ from support.servers.clouds import WebServer, files_in
 DAILY_CHUNKS = ("--years=2019..2019", "--chunks=time=24,lat=all,lon=all", "--codec=none")
 
 
-@pytest.mark.xfail(reason="a selection with a gap has no description", raises=AssertionError)
 def test_declared_statistics_serve_a_region_across_the_prime_meridian(new_cluster, tmp_path):
     gridshift("synth", source := tmp_path / "era.zarr", "--grid=18x36", *DAILY_CHUNKS)
     cluster = new_cluster(1, "--cache=1GiB")
