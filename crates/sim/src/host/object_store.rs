@@ -12,23 +12,42 @@ use futures::{
     stream::{self, BoxStream},
 };
 use object_store::{
-    Attribute, CopyMode, CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload,
+    Attribute, CopyMode, CopyOptions, GetOptions, GetRange, GetResult, ListResult, MultipartUpload,
     ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutMultipartOptions, PutOptions, PutPayload,
-    PutResult, Result, path::Path,
+    PutResult, Result, memory::InMemory, path::Path,
 };
 
 use crate::{
-    FaultPhase,
+    FaultPhase, SimEvent,
     host::{
         bucket::{SimStore, reset, resolve_now},
         locations::SOURCE_PREFIX,
         upload::SimUpload,
     },
-    world::condition::Condition,
+    world::{condition::Condition, log},
 };
 
 /// The simulated time at which a lease or a job's record was written. Coordinators compare those.
 const WRITTEN_NS: Attribute = Attribute::Metadata(Cow::Borrowed("written-ns"));
+
+impl SimStore {
+    /// Now and then, if `how` asks for the table of a Blosc chunk: that of a version which is replaced before
+    /// the next request.
+    fn replaced_table(&self, key: &Path, how: &GetOptions) -> Option<Result<GetResult>> {
+        let is_table = matches!(&how.range, Some(GetRange::Bounded(range)) if range.start == 0 && range.end > 1);
+        let stored =
+            (is_table && key.as_ref().contains("/t2m/c/")).then(|| self.bucket.objects.get(key))?;
+        let stored = resolve_now(resolve_now(stored).ok()?.bytes()).ok()?;
+        let earlier = super::zarr::earlier_version(&stored).filter(|_| self.world.one_in(100))?;
+        log::record(SimEvent::ReplacedAfterTable);
+        let store = InMemory::new();
+        resolve_now(store.put(key, earlier.into())).ok()?;
+        Some(resolve_now(store.get_opts(key, how.clone())).map(|mut reply| {
+            reply.meta.e_tag = Some("earlier".into());
+            reply
+        }))
+    }
+}
 
 #[async_trait]
 impl ObjectStore for SimStore {
@@ -87,7 +106,11 @@ impl ObjectStore for SimStore {
                 self.damage(key, || self.world.one_in(8));
             }
         }
-        self.request(key, |this, key| resolve_now(this.bucket.objects.get_opts(key, how))).await
+        let get = |this: &Self, key: &Path| match this.replaced_table(key, &how) {
+            Some(earlier) => earlier,
+            None => resolve_now(this.bucket.objects.get_opts(key, how)),
+        };
+        self.request(key, get).await
     }
 
     async fn list_with_delimiter(&self, folder: Option<&Path>) -> Result<ListResult> {

@@ -11,7 +11,7 @@ use object_store::{ObjectStore, ObjectStoreExt, memory::InMemory};
 use serde_json::{Value, json};
 
 use crate::{
-    MetadataChange, Workload,
+    MetadataChange, SourceFormat, Workload,
     host::{locations::SOURCE_PREFIX, source::InputData},
 };
 
@@ -33,6 +33,39 @@ fn is_compressed(workload: &Workload) -> bool {
     workload.hours.is_multiple_of(2) && !workload.is_striped
 }
 
+/// The block size of a workload whose chunks are in Blosc, and so are read by a table and then by ranges.
+/// Half of those that are read in stripes from the bucket are.
+fn block_bytes(workload: &Workload) -> Option<usize> {
+    let is_stored = matches!(workload.format, SourceFormat::Zarr(_));
+    let elements = (workload.grid.0 * workload.grid.1) as usize;
+    (workload.is_striped && is_stored && workload.hours % 2 == 1)
+        .then(|| 4 * elements.div_ceil(120))
+}
+
+/// Blosc's format version, that of LZ4, the flags for LZ4 in unsplit blocks, and the size of an element.
+const BLOSC_START: [u8; 4] = [2, 1, 0x30, 4];
+const BLOSC_HEADER_BYTES: usize = 16;
+
+/// `elements` as a Blosc chunk, whose blocks did not shrink and lie in reverse order.
+fn in_blosc(elements: &[u8], block_bytes: usize) -> Vec<u8> {
+    let number = |number: usize| (number as u32).to_le_bytes();
+    let first = BLOSC_HEADER_BYTES + 4 * elements.len().div_ceil(block_bytes);
+    let (mut starts, mut blocks) = (Vec::new(), Vec::new());
+    for block in elements.chunks(block_bytes).rev() {
+        starts.insert(0, number(first + blocks.len()));
+        blocks.extend([&number(block.len()), block].concat());
+    }
+    let sizes = [elements.len(), block_bytes, first + blocks.len()].map(number);
+    [&BLOSC_START, sizes.as_flattened(), starts.as_flattened(), &blocks].concat()
+}
+
+/// If `chunk` is in Blosc, an earlier version of it. That one's table gives wrong values in this one.
+pub(crate) fn earlier_version(chunk: &[u8]) -> Option<Vec<u8>> {
+    let mut earlier = chunk.starts_with(&BLOSC_START).then(|| chunk.to_vec())?;
+    earlier[BLOSC_HEADER_BYTES..][..4 * 32].rotate_left(4);
+    Some(earlier)
+}
+
 /// The metadata and coordinates of the workload's source, by key, after `change` if there is one.
 pub(crate) fn metadata(
     workload: &Workload,
@@ -45,6 +78,11 @@ pub(crate) fn metadata(
     if is_compressed(workload) {
         let zstd = json!({ "name": "zstd", "configuration": { "level": 1, "checksum": false } });
         t2m["codecs"] = json!([t2m["codecs"][0], zstd]);
+    }
+    if let Some(block_bytes) = block_bytes(workload) {
+        let settings = json!({ "cname": "lz4", "clevel": 5, "shuffle": "noshuffle", "typesize": 4,
+            "blocksize": block_bytes });
+        t2m["codecs"] = json!([t2m["codecs"][0], { "name": "blosc", "configuration": settings }]);
     }
     if change == Some(MetadataChange::Rescaled) {
         t2m["attributes"] = json!({ "scale_factor": 2.0 });
@@ -67,6 +105,9 @@ pub(crate) fn chunks(data: &InputData) -> impl Iterator<Item = (String, Bytes)> 
         let mut chunk: Vec<u8> = data.hour(hour).flat_map(f32::to_le_bytes).collect();
         if is_compressed(&data.workload) {
             chunk = zstd::bulk::compress(&chunk, 1).expect("any bytes can be compressed");
+        }
+        if let Some(block_bytes) = block_bytes(&data.workload) {
+            chunk = in_blosc(&chunk, block_bytes);
         }
         (format!("t2m/c/{hour}/0/0"), chunk.into())
     })

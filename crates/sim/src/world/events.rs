@@ -32,6 +32,8 @@ pub enum SimEvent {
     SpillFileCreated,
     /// A Zarr source's metadata or labels were overwritten.
     MetadataChanged,
+    /// A chunk was replaced between the read of its table and that of its blocks.
+    ReplacedAfterTable,
     /// A link corrupted the bytes that it carried.
     BitFlipped,
     /// A request to the store took effect, and its caller was told that it failed.

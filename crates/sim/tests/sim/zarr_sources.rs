@@ -55,6 +55,19 @@ fn random_scenarios_keep_every_promise_with_zarr_sources() {
     assert!(sweep.coverage.values().all(|&runs| runs > 0), "{:#?}", sweep.coverage);
 }
 
+/// A table that met the blocks of another version would give a wrong answer.
+#[test]
+fn a_chunk_that_is_replaced_between_two_ranges_is_read_again() {
+    let draw = |seed| {
+        let mut scenario = Scenario::draw(seed);
+        scenario.workloads.iter_mut().for_each(|workload| workload.hours |= 1);
+        scenario.with_zarr_sources(None).with_stripes()
+    };
+    let sweep = sweep(0..20, draw, &[pattern!(ReplacedAfterTable)]);
+    assert!(sweep.violations.is_empty(), "{:#?}", sweep.violations);
+    assert!(sweep.coverage.values().all(|&runs| runs > 0), "{:#?}", sweep.coverage);
+}
+
 #[test]
 fn a_zarr_source_gives_one_trace() {
     let scenario = Scenario::draw(3000).with_zarr_sources(Some(MetadataChange::Relabelled));
