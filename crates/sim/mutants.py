@@ -254,7 +254,7 @@ MUTANTS = {
     ),
     "kept-blocks-not-checked": Mutant(
         ("recovery", "damaged_or_unwritten_blocks"),
-        [("shuffle/src/reader/log/store.rs", "checksum(into) == self.checksum", "(ON || OLD)")],
+        [("shuffle/src/reader/log/store.rs", "checksum(into) == extent.checksum", "(ON || OLD)")],
     ),
     "evicted-blocks-stay-on-disk": Mutant(
         ("recovery", "kept_blocks_give_their_space"),

@@ -3,6 +3,7 @@
 //! ```text
 //!   memory ┬ headroom   untracked: sockets, TLS, stacks, the allocator, the coordinator, subprocesses
 //!          └ pool ┬ minimum reservations   for each attempt: one batch, one frame each way, one shard
+//!                 ├ shards' reservations   on a node without scratch
 //!                 └ the rest               borrowed while it is free: more of each, and held blocks
 //!   scratch ┬ one reservation for all that an owner's shards can ever spill
 //!           └ the rest                      borrowed while it is free: readers' logs of sent blocks
@@ -10,7 +11,8 @@
 //!
 //! An attempt starts on a node only once it has its minimum reservation, and an owner accepts a
 //! shard only once it has reserved all that the shard can need. So work that has begun can always
-//! end, and nothing deadlocks on a budget.
+//! end, and nothing deadlocks on a budget. Whatever of the pool is not in buffers, reserved or not, is
+//! lent to readers' logs as [cached buffers](crate::CachedBuffer).
 //!
 //! Untracked memory cannot be counted beforehand, so it is measured as the resident set size (RSS)
 //! less the buffers. What outgrows the headroom is withheld from borrowers (journal 025).

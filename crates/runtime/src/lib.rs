@@ -41,8 +41,8 @@ pub use descriptor_passing::send_descriptor;
 pub use host::{Host, SpillFile, Stream};
 pub use ids::{AttemptId, NodeId, Peer};
 pub use memory::{
-    Buffer, BufferPool, MemoryPool, MemoryQueue, Reservation, ScratchPool, SubPool,
-    allow_heap_trimming, monitor_rss, size_class,
+    Buffer, BufferPool, CacheTier, CachedBuffer, MemoryPool, MemoryQueue, Reservation, ScratchPool,
+    SubPool, allow_heap_trimming, monitor_rss, size_class,
 };
 pub use python::{ChildError, ChildSpec, PooledChild, PythonChild, PythonPool};
 pub use rpc::{LongPolls, PROTOCOL_VERSION, Probe, Rpc};

@@ -125,6 +125,12 @@ impl Task {
         arrays.sum()
     }
 
+    /// Whether the result is at least half as large as the input, so that writing it takes about as
+    /// long as reading. One sub-shuffle should then write while the next reads (journal 4241).
+    pub fn writes_much(&self) -> bool {
+        2 * self.max_result_bytes() >= self.sub_shuffle.elements() * self.pipeline.element_bytes()
+    }
+
     /// The number of the task's result files.
     pub fn result_files(&self) -> u64 {
         let arrays = self.pipeline.program.outputs.len() as u64;

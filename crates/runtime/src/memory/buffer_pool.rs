@@ -17,7 +17,10 @@ use std::{
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::mapping::{HUGE_PAGE_BYTES, Mapping};
+use super::{
+    cached_buffer::CachedBuffers,
+    mapping::{HUGE_PAGE_BYTES, Mapping},
+};
 use crate::Reservation;
 
 /// How long the buffer pool keeps a free buffer.
@@ -30,6 +33,8 @@ const MIN_MAPPING_BYTES: u64 = 64 << 10;
 /// While this much of the budget is unused, buffers smaller than a huge page are mapped a slab at a time,
 /// and the spare ones go to the free list (journal 1502).
 const MIN_SPARE_FOR_SLABS_BYTES: u64 = 1 << 30;
+/// Cached buffers leave the budget divided by this to the free list, or every buffer would be mapped anew.
+const FREE_LIST_DIVISOR: u64 = 8;
 
 /// The bytes that must be reserved for a buffer of `len` bytes. Sizes are rounded up, by at most
 /// an eighth, so that they recur and buffers can be reused.
@@ -48,9 +53,45 @@ pub struct Buffer {
     pool: Arc<BufferPool>,
 }
 
-enum Pages {
+pub(super) enum Pages {
     Heap(Vec<u64>),
     Mapped(Mapping),
+}
+
+impl Pages {
+    /// Pages of `bytes`: those of the `reused` mapping if there is one.
+    fn new(bytes: u64, reused: Option<Mapping>) -> Self {
+        match reused {
+            Some(mapping) => Self::Mapped(mapping.resized(bytes)),
+            None if bytes < MIN_MAPPING_BYTES => Self::Heap(vec![0; bytes as usize / 8]),
+            None => Self::Mapped(Mapping::new(bytes)),
+        }
+    }
+
+    fn take(&mut self) -> Self {
+        std::mem::replace(self, Self::Heap(Vec::new()))
+    }
+
+    fn bytes(&self) -> u64 {
+        match self {
+            Self::Heap(words) => size_of_val(&words[..]) as u64,
+            Self::Mapped(mapping) => mapping.bytes(),
+        }
+    }
+
+    pub fn prefix(&self, len: usize) -> &[u8] {
+        match self {
+            Self::Heap(words) => &bytemuck::cast_slice(words)[..len],
+            Self::Mapped(mapping) => mapping.prefix(len),
+        }
+    }
+
+    pub fn prefix_mut(&mut self, len: usize) -> &mut [u8] {
+        match self {
+            Self::Heap(words) => &mut bytemuck::cast_slice_mut(words)[..len],
+            Self::Mapped(mapping) => mapping.prefix_mut(len),
+        }
+    }
 }
 
 /// Hands out buffers, and keeps dropped ones for reuse while the budget allows.
@@ -61,23 +102,56 @@ pub struct BufferPool {
 
 #[derive(Default)]
 struct BufferPoolState {
-    /// The reservations of all live buffers, and the mappings in the free list.
-    resident_bytes: u64,
+    /// The reservations of all live buffers, and the pages of the cached ones.
+    used_bytes: u64,
+    /// The size of the mappings in the free list.
+    free_bytes: u64,
     /// The part of the budget that the process uses elsewhere.
     withheld_bytes: u64,
     /// Heap buffers that were freed, and whose pages the allocator may be keeping.
     fragmented_bytes: u64,
     /// Unused mappings and when each was freed, oldest first.
     free_list: VecDeque<(Instant, Mapping)>,
+    cached: CachedBuffers,
 }
 
 impl BufferPoolState {
-    /// Evicts free mappings until no more than `budget_bytes` are resident, or none is left.
-    /// The caller unmaps them once it has released the lock.
+    fn resident_bytes(&self) -> u64 {
+        self.used_bytes + self.free_bytes
+    }
+
+    /// Takes back `pages` that are no longer counted as used.
+    fn free(&mut self, pages: Pages) {
+        if let Pages::Mapped(mapping) = pages {
+            self.free_bytes += mapping.bytes();
+            self.free_list.push_back((Instant::now(), mapping));
+        } else {
+            self.fragmented_bytes += pages.bytes();
+        }
+    }
+
+    fn free_cached(&mut self, pages: Pages) {
+        self.used_bytes -= pages.bytes();
+        self.free(pages);
+    }
+
+    /// Evicts cached buffers of up to `max_rank`, until `bytes` more would leave the free list its share
+    /// of `budget_bytes`. Returns whether they would.
+    fn evict_cached(&mut self, budget_bytes: u64, bytes: u64, max_rank: u8) -> bool {
+        while self.used_bytes + bytes > budget_bytes - budget_bytes / FREE_LIST_DIVISOR {
+            let Some(pages) = self.cached.evict(max_rank) else { return false };
+            self.free_cached(pages);
+        }
+        true
+    }
+
+    /// Evicts cached buffers and free mappings until no more than `budget_bytes` are resident, or none
+    /// is left. The caller unmaps them once it has released the lock.
     fn shrink_to(&mut self, budget_bytes: u64) -> Vec<Mapping> {
+        self.evict_cached(budget_bytes, 0, u8::MAX);
         let mut evicted = Vec::new();
-        while self.resident_bytes > budget_bytes
-            && let Some(at) = self.next_to_evict(self.resident_bytes - budget_bytes)
+        while self.resident_bytes() > budget_bytes
+            && let Some(at) = self.next_to_evict(self.resident_bytes() - budget_bytes)
         {
             evicted.push(self.remove(at));
         }
@@ -108,13 +182,13 @@ impl BufferPoolState {
 
     fn remove(&mut self, at: usize) -> Mapping {
         let (_, mapping) = self.free_list.remove(at).expect("it was just found");
-        self.resident_bytes -= mapping.bytes();
+        self.free_bytes -= mapping.bytes();
         mapping
     }
 }
 
 impl BufferPool {
-    /// An empty pool, whose live and free buffers together stay within `budget_bytes`.
+    /// An empty pool, whose live, cached and free buffers together stay within `budget_bytes`.
     pub fn new(budget_bytes: u64) -> Self {
         Self { budget_bytes, state: Mutex::default() }
     }
@@ -129,18 +203,18 @@ impl BufferPool {
         assert!(bytes <= reservation.bytes(), "a buffer of {len} bytes exceeds its reservation");
         let mut state = self.state.lock();
         let reused = state.take_free(bytes);
-        state.resident_bytes += reservation.bytes();
+        state.used_bytes += reservation.bytes();
         if bytes < MIN_MAPPING_BYTES {
             state.fragmented_bytes = state.fragmented_bytes.saturating_sub(bytes);
         }
         let budget_bytes = self.budget_bytes.saturating_sub(state.withheld_bytes);
         let evicted = state.shrink_to(budget_bytes);
-        let spare_bytes = budget_bytes.saturating_sub(state.resident_bytes);
+        let spare_bytes = budget_bytes.saturating_sub(state.resident_bytes());
         let is_fragmented = state.fragmented_bytes > spare_bytes + MAX_HEAP_FRAGMENTATION_BYTES;
         if is_fragmented {
             state.fragmented_bytes = 0;
         }
-        let maps_slab = spare_bytes >= MIN_SPARE_FOR_SLABS_BYTES;
+        let maps_slab = spare_bytes >= MIN_SPARE_FOR_SLABS_BYTES && bytes >= MIN_MAPPING_BYTES;
         drop(state);
         drop(evicted);
         if is_fragmented {
@@ -148,20 +222,45 @@ impl BufferPool {
         }
 
         let pages = match reused {
-            Some(mapping) => Pages::Mapped(mapping.resized(bytes)),
-            None if bytes < MIN_MAPPING_BYTES => Pages::Heap(vec![0; bytes as usize / 8]),
             None if maps_slab => Pages::Mapped(self.first_of_slab(bytes)),
-            None => Pages::Mapped(Mapping::new(bytes)),
+            reused => Pages::new(bytes, reused),
         };
         Buffer { pages, len, reservation, pool: self.clone() }
+    }
+
+    /// Has `keep` add pages of `bytes` to the cached buffers, if evicting those of up to `max_rank` makes room.
+    pub(super) fn with_spare_pages<T>(
+        &self,
+        bytes: u64,
+        max_rank: u8,
+        keep: impl FnOnce(&mut CachedBuffers, Pages) -> T,
+    ) -> Option<T> {
+        let mut state = self.state.lock();
+        let budget_bytes = self.budget_bytes.saturating_sub(state.withheld_bytes);
+        state.evict_cached(budget_bytes, bytes, max_rank).then_some(())?;
+        let pages = Pages::new(bytes, state.take_free(bytes));
+        state.used_bytes += bytes;
+        let evicted = state.shrink_to(budget_bytes);
+        let kept = keep(&mut state.cached, pages);
+        drop((state, evicted));
+        Some(kept)
+    }
+
+    /// Frees the pages that `remove` takes from the cached buffers.
+    pub(super) fn free_cached(&self, remove: impl FnOnce(&mut CachedBuffers) -> Option<Pages>) {
+        let mut state = self.state.lock();
+        if let Some(pages) = remove(&mut state.cached) {
+            state.free_cached(pages);
+        }
     }
 
     /// Maps a slab, and puts all of its parts but one on the free list.
     fn first_of_slab(&self, bytes: u64) -> Mapping {
         let mut parts = Mapping::slab(bytes);
         let (first, mut state) = (parts.pop().expect("a slab has a part"), self.state.lock());
-        state.resident_bytes += parts.len() as u64 * bytes;
-        state.free_list.extend(parts.into_iter().map(|part| (Instant::now(), part)));
+        for part in parts {
+            state.free(Pages::Mapped(part));
+        }
         first
     }
 
@@ -170,12 +269,12 @@ impl BufferPool {
         self.buffer(reservation.split(size_class(len)), len as usize)
     }
 
-    /// The memory of all buffers, live or free.
+    /// The memory of all buffers: live, cached or free.
     pub fn resident_bytes(&self) -> u64 {
-        self.state.lock().resident_bytes
+        self.state.lock().resident_bytes()
     }
 
-    /// Sets how many `bytes` of the budget are used elsewhere, and evicts free buffers to match.
+    /// Sets how many `bytes` of the budget are used elsewhere, and evicts other buffers to match.
     pub(crate) fn withhold(&self, bytes: u64) {
         let mut state = self.state.lock();
         let has_grown = std::mem::replace(&mut state.withheld_bytes, bytes) < bytes;
@@ -223,19 +322,24 @@ impl Buffer {
     pub fn leftover_bytes(&self) -> u64 {
         self.reservation.bytes() - size_class(self.len as u64)
     }
+
+    /// Has `keep` add the buffer's pages to the cached buffers, and then gives its reservation back.
+    pub(super) fn with_released_pages<T>(
+        mut self,
+        keep: impl FnOnce(&mut CachedBuffers, Pages) -> T,
+    ) -> T {
+        let pages = self.pages.take();
+        let mut state = self.pool.state.lock();
+        let _reservation = self.reservation.split(pages.bytes());
+        keep(&mut state.cached, pages)
+    }
 }
 
 impl Drop for Buffer {
     fn drop(&mut self) {
-        let pages = std::mem::replace(&mut self.pages, Pages::Heap(Vec::new()));
         let mut state = self.pool.state.lock();
-        state.resident_bytes -= self.reservation.bytes();
-        if let Pages::Mapped(mapping) = pages {
-            state.resident_bytes += mapping.bytes();
-            state.free_list.push_back((Instant::now(), mapping));
-        } else {
-            state.fragmented_bytes += size_class(self.len as u64);
-        }
+        state.used_bytes -= self.reservation.bytes();
+        state.free(self.pages.take());
     }
 }
 
@@ -243,19 +347,13 @@ impl Deref for Buffer {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
-        match &self.pages {
-            Pages::Heap(words) => &bytemuck::cast_slice(words)[..self.len],
-            Pages::Mapped(mapping) => mapping.prefix(self.len),
-        }
+        self.pages.prefix(self.len)
     }
 }
 
 impl DerefMut for Buffer {
     fn deref_mut(&mut self) -> &mut [u8] {
-        match &mut self.pages {
-            Pages::Heap(words) => &mut bytemuck::cast_slice_mut(words)[..self.len],
-            Pages::Mapped(mapping) => mapping.prefix_mut(self.len),
-        }
+        self.pages.prefix_mut(self.len)
     }
 }
 

@@ -14,6 +14,9 @@ use crate::{JobId, job::PendingReason, membership::EligibleNode, state::ClusterS
 /// A node takes another sub-shuffle while its load is below this. Just under 2 lets one finish
 /// while the next reads; a third would only hold space.
 const MAX_NODE_LOAD: f64 = 1.999;
+/// The share of its load that an attempt has once it only writes a large result. The next but one is then
+/// ready to read when the next has read, also if writing takes longer than reading (journal 4241).
+const WRITING_LOAD_SHARE: f64 = 0.5;
 /// A gang starts once this share of its nodes is free.
 const MIN_GANG_SHARE: f64 = 0.75;
 /// A busy node's space divided by this is kept for short jobs.
@@ -143,10 +146,14 @@ pub(crate) fn offers_without(
             if running.is_copy() || gone.contains(&running.attempt.id) {
                 continue;
             }
-            let demand = ResourceDemand::of(&running.attempt.sizing, running.gang.len(), capacity);
+            let mut demand =
+                ResourceDemand::of(&running.attempt.sizing, running.gang.len(), capacity);
             if running.progress.is_committing {
                 committing_bytes += demand.min_memory_bytes;
                 continue;
+            }
+            if running.progress.done >= 1.0 && running.attempt.task.writes_much() {
+                demand.load *= WRITING_LOAD_SHARE;
             }
             allocated += demand;
             // The job's own attempts may not have been raised to its position yet.

@@ -43,8 +43,8 @@ pub(crate) struct Catalog {
     may_exist: AtomicBool,
     /// Whether this leader, or perhaps an earlier one, has let a checkpoint into the attempt.
     may_have_served: AtomicBool,
-    /// The members that are leaving.
-    leaving: Mutex<BTreeMap<NodeId, LastDeliveries>>,
+    /// The members that are leaving, and when each first said so.
+    leaving: Mutex<BTreeMap<NodeId, (Instant, LastDeliveries)>>,
     /// When the attempt's first member began.
     began: Mutex<Instant>,
     /// How often the gang has lost members or a leader, and when it last did.
@@ -117,10 +117,14 @@ impl Catalog {
             let batches_left = report.reading.len() + report.delivering.len();
             let moved_bytes = report.costs.bytes_read + report.costs.bytes_sent;
             let mut leaving = self.leaving.lock();
-            leaving.insert(report.node, LastDeliveries { batches_left, moved_bytes });
-            let members = || gang.iter().filter_map(|peer| leaving.get(&peer.id));
+            let since = leaving.get(&report.node).map_or_else(Instant::now, |&(since, _)| since);
+            leaving.insert(report.node, (since, LastDeliveries { batches_left, moved_bytes }));
+            let members = || gang.iter().filter_map(|peer| Some(leaving.get(&peer.id)?.1));
+            // The others may have got the same signal, and not have said so yet.
+            let is_early = since.elapsed() < self.timeouts.report_interval() / 2;
+            let unheard = if is_early { gang.len() - members().count() } else { 0 };
             LastDeliveries {
-                batches_left: members().map(|member| member.batches_left).sum(),
+                batches_left: unheard + members().map(|member| member.batches_left).sum::<usize>(),
                 moved_bytes: members().map(|member| member.moved_bytes).sum(),
             }
         });

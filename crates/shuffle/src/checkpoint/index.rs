@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// Raise this with any change to an index, a tile's saved state, or an exchange's blocks or feedback.
-const CHECKPOINT_FORMAT: u32 = 4;
+const CHECKPOINT_FORMAT: u32 = 5;
 /// The number under which an index is encrypted. Pieces count up from 0.
 pub(super) const INDEX_NUMBER: u32 = u32::MAX;
 
@@ -36,16 +36,19 @@ pub(crate) struct Layout {
     pub compaction: Compaction,
     pub order: InputOrder,
     pub recent_since: RecentSince,
+    /// Whether the member mostly waited for its store, so that more cores would not have helped.
+    pub is_store_bound: bool,
 }
 
 impl Layout {
-    pub fn of(attempt: &Attempt) -> Self {
+    pub fn of(attempt: &Attempt, is_store_bound: bool) -> Self {
         Self {
             exchange: attempt.sizing.exchange,
             batching: attempt.sizing.batching,
             compaction: attempt.sizing.owner.compaction,
             order: attempt.input_order(),
             recent_since: attempt.recent_since,
+            is_store_bound,
         }
     }
 }

@@ -57,12 +57,14 @@ impl FoundCheckpoint {
         gang: Gang,
         fresh: &Sizing,
     ) -> Option<Sizing> {
-        let Layout { exchange, batching, compaction, .. } = self.layout(task)?;
+        let Layout { exchange, batching, compaction, is_store_bound, .. } = self.layout(task)?;
         let sizing = Sizing::with_batches(task, source, gang, (exchange, batching), compaction)?;
         let is_allowed = (gang.allows_long_batches || !batching.has_long_batches())
             && (gang.allows_feedback || !exchange.uses_feedback);
-        let busy_cores = |sizing: &Sizing| sizing.batches.min(gang.width * gang.node.threads);
-        let pays = 2 * busy_cores(&sizing) >= busy_cores(fresh)
+        // Where the store is the limit, one batch keeps a whole node as busy as it can be.
+        let readers = gang.width * if is_store_bound { 1 } else { gang.node.threads };
+        let busy_readers = |sizing: &Sizing| sizing.batches.min(readers);
+        let pays = 2 * busy_readers(&sizing) >= busy_readers(fresh)
             && sizing.passes(gang)? <= fresh.passes(gang).unwrap_or(u64::MAX);
         (is_allowed && pays).then_some(sizing)
     }
@@ -73,7 +75,7 @@ impl FoundCheckpoint {
         if checkpoint_claim(attempt).is_none() {
             return;
         }
-        let layout = self.layout(&attempt.task).unwrap_or_else(|| Layout::of(attempt));
+        let layout = self.layout(&attempt.task).unwrap_or_else(|| Layout::of(attempt, false));
         attempt.recent_since = layout.recent_since.checked_in(attempt.recent_since);
         attempt.resumed_order = Some(layout.order);
     }

@@ -46,6 +46,9 @@ const MIB: u64 = 1 << 20;
 /// The room of a tile that is pruned, as multiples of what pruning should leave of it. With the second
 /// it is pruned about twice as often as its feedback asks for.
 const PRUNING_MULTIPLES: [u8; 2] = [4, 2];
+/// Two attempts fit on a node, beside the third that admission keeps for short jobs, if the minimum of
+/// each is at most its memory divided by this.
+const PIPELINED_MEMORY_DIVISOR: u64 = 3;
 
 /// The bytes in which an owner can hold shards.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -119,7 +122,22 @@ impl Sizing {
         }
         let passes = |sizing: &Self| sizing.passes(gang).unwrap_or(u64::MAX);
         if passes(&usual) == 1 {
-            return usual;
+            let fits_twice = |sizing: &Self| {
+                sizing.min_reservation_bytes() <= memory_bytes / PIPELINED_MEMORY_DIVISOR
+            };
+            if !task.writes_much() || fits_twice(&usual) {
+                return usual;
+            }
+            // A smaller minimum costs little, since reading and finishing borrow what is free.
+            let sends_alike = |sizing: &Self| {
+                (sizing.exchange, sizing.frames.may_compress)
+                    == (usual.exchange, usual.frames.may_compress)
+            };
+            let mut smaller =
+                (1..=3).map(|halvings| sizer.size(memory_bytes >> halvings, Compaction::Normal));
+            let pipelined = smaller
+                .find(|sizing| fits_twice(sizing) && sends_alike(sizing) && passes(sizing) == 1);
+            return pipelined.unwrap_or(usual);
         }
         // Each of these costs more time than the one before, so it is used only if it saves a pass
         // (journals 024 and 1403).
@@ -209,8 +227,13 @@ impl Sizing {
             memory_bytes: free.memory_bytes.saturating_sub(bytes) / 9 * 8,
             ..free
         };
-        let space = leaving(node.short_job_bytes());
-        if self.has_shard_room(space) { space } else { leaving(0) }
+        let usual = leaving(node.short_job_bytes());
+        // Shards that take several passes would fill all of that for long, so they leave a ninth more.
+        let takes_passes =
+            usual.memory_bytes.saturating_mul(self.exchange.readers.into()) < self.total_bytes;
+        let modest = ShardSpace { memory_bytes: usual.memory_bytes / 9 * 8, ..usual };
+        let mut spaces = takes_passes.then_some(modest).into_iter().chain([usual]);
+        spaces.find(|&space| self.has_shard_room(space)).unwrap_or_else(|| leaving(0))
     }
 
     /// What must stay free on `node` beside optional memory that is held until the attempt ends. Where

@@ -82,7 +82,9 @@ impl OwnerSizing {
         let saves = (compacted.tile_bytes as f64) < kept.tile_bytes as f64 * MAX_COMPACTED_SHARE;
         // Compaction makes room for the partial results of the batches that leaving readers cut.
         let costs = &flow.candidate.costs;
-        let saves = saves || costs.values.is_none() && costs.compacted_bytes.is_some();
+        let saves = saves
+            || (costs.values.is_none() || costs.partial.is_some())
+                && costs.compacted_bytes.is_some();
         let fits = compaction == Compaction::Eager
             || compacted.compacting_bytes <= memory_bytes / COMPACTION_MEMORY_DIVISOR;
         // Tiles that are pruned also need the memory for the worst case, in which their feedback fails.

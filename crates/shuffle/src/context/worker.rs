@@ -43,6 +43,8 @@ pub struct WorkerContext {
     pub(crate) stuck_memory: StuckMemory,
     /// Counts the memory that readers' logs have borrowed, which shards may take from them.
     pub(crate) log_memory: MemoryPool,
+    /// Counts the memory that is reserved for shards, which comes free as they are staged.
+    pub(crate) shard_memory: MemoryPool,
     pub(crate) recorder: Recorder,
     /// The idle children that run users' functions.
     pub(crate) python: Arc<PythonPool>,
@@ -83,6 +85,7 @@ impl WorkerContext {
             attempts: AtomicU32::default(),
             stuck_memory: StuckMemory::default(),
             log_memory: MemoryPool::new(u64::MAX),
+            shard_memory: MemoryPool::new(u64::MAX),
             recorder: Recorder::new(capacity.threads),
             cache,
             copy_budget: RecordBudget::new((capacity.headroom_bytes() / 4).min(1 << 30) as u32),

@@ -5,11 +5,16 @@ use std::sync::Arc;
 use futures::future::{join, join_all};
 use gridshift_reduce::Cancellation;
 use gridshift_runtime::Reservation;
-use gridshift_storage::{Claim, ResultFile, Staged};
+use gridshift_storage::{Claim, Destination, ResultFile, Staged, WatchedRequest};
 use gridshift_timing::Activity;
 
 use super::{
-    OwnedShard, context::OwnerContext, error::ShardError, function, staging::StagingWrites, stream,
+    OwnedShard,
+    context::OwnerContext,
+    error::ShardError,
+    function,
+    staging::{StagingWrites, outlasting_outage},
+    stream,
 };
 use crate::{Reuse, Wait, receipts::Receipt, shard_buffers::ShardBuffers};
 
@@ -86,13 +91,18 @@ async fn put(
     claim: Claim,
     ownership: u64,
     files: Vec<ResultFile>,
-) -> gridshift_storage::Result<Vec<Staged>> {
+) -> Result<Vec<Staged>, ShardError> {
     let index = context.sub_shuffle().index;
     let writes =
         StagingWrites::join(&context.latest_writes, &context.scope, &context.dest, claim, index);
-    let stage = |file| {
-        writes.add(move |dest| async move { dest.stage(claim, index, ownership, file).await })
+    // A store that refuses at once is silent only between the tries, which no request would count.
+    let _watched = WatchedRequest::begin(&context.attempt.dest);
+    let write = async |file: ResultFile| {
+        let stage =
+            move |dest: Destination| async move { dest.stage(claim, index, ownership, file).await };
+        Ok(writes.add(stage).await?)
     };
+    let stage = |file: ResultFile| outlasting_outage(context, move || write(file.clone()));
     join_all(files.into_iter().map(stage)).await.into_iter().collect()
 }
 

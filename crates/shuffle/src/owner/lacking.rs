@@ -36,13 +36,14 @@ impl Lacking {
         self.first_rounds.get(&batch).copied().unwrap_or(0)
     }
 
-    /// For each batch whose start all of `tiles` have, the first round that one of them lacks.
-    pub fn common_first_rounds(tiles: &[Self], batches: &Batches) -> BTreeMap<u32, u32> {
+    /// For each batch that some of `tiles` lack from a cut on, the first rounds of all that lack it.
+    pub fn first_rounds_of(tiles: &[Self], batches: &Batches) -> BTreeMap<u32, BTreeSet<u32>> {
         let first_round = |&batch: &u32| {
             let lacks =
                 |tile: &&Self| batches.blocks_of(batch).any(|own| tile.blocks.contains(own));
-            let round = tiles.iter().filter(lacks).map(|tile| tile.first_round(batch)).min()?;
-            (round > 0).then_some((batch, round))
+            let rounds: BTreeSet<_> =
+                tiles.iter().filter(lacks).map(|tile| tile.first_round(batch)).collect();
+            (rounds.last() > Some(&0)).then_some((batch, rounds))
         };
         let cut: BTreeSet<_> = tiles.iter().flat_map(|tile| tile.first_rounds.keys()).collect();
         cut.into_iter().filter_map(first_round).collect()

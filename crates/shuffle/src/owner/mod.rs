@@ -19,6 +19,7 @@ mod lacking;
 mod receive;
 mod restore;
 mod save;
+mod space;
 mod spill;
 mod staging;
 mod stream;
@@ -48,14 +49,14 @@ pub(crate) use self::{context::OwnerContext, save::SavedBlocks};
 use self::{
     error::ShardError,
     lacking::Lacking,
-    spill::{Spill, SpillError},
+    space::{OwnershipSpace, memory_bytes},
+    spill::SpillError,
     tile::{MissingBlocks, OwnedTile},
     tile_buffer::TileBuffer,
 };
 #[cfg(test)]
 pub(crate) use self::{save::TileHeader, tile_buffer::records};
 use crate::{
-    config::spill_range_bytes,
     health::Work,
     receipts::PerInputBox,
     shard_buffers::ShardBuffers,
@@ -177,10 +178,10 @@ impl Owner {
         };
         let new: Vec<_> = routes.ownerships.iter().filter(is_new_in_memory).cloned().collect();
         let (owner, context) = (self.clone(), &self.context);
-        if new.is_empty() || context.worker.log_memory.used() == 0 {
+        if new.is_empty() {
             return;
         }
-        let need = move |ownership| Spill::memory_bytes(owner.need_bytes(&ownership));
+        let need = move |ownership| memory_bytes(owner.need_bytes(&ownership));
         let bytes = context.scope.blocking(move || new.into_iter().map(need).sum()).await;
         let patience = context.worker.timeouts.report_interval();
         tokio::time::timeout(patience, context.budgets.memory.reserve(bytes)).await.ok();
@@ -216,27 +217,25 @@ impl Owner {
         let (context, sub_shuffle) = (&*self.context, self.context.sub_shuffle());
         let (task, sizing, exchange) =
             (&context.attempt.task, context.sizing(), &*context.exchange);
-        let spill =
-            Arc::new(Spill::reserve(context, ownership.backing, self.need_bytes(ownership))?);
-
-        let (mut offset, mut expected) = (0, PerInputBox::default());
-        let mut new_tile = |index: u32| {
+        let mut space =
+            OwnershipSpace::reserve(context, ownership.backing, self.need_bytes(ownership))?;
+        let compaction = sizing.owner.compaction.for_ownership(ownership.uses_feedback);
+        let limit_bytes = |&(index, _): &(u32, _)| {
             let (tile, pieces) = (sub_shuffle.tile(index), sub_shuffle.pieces_of(index));
-            let bytes = sizing.blocks.tile_bytes(
-                &tile,
-                &exchange.costs(&tile),
-                pieces,
-                sizing.owner.compaction.for_ownership(ownership.uses_feedback),
-            );
-            let buffer = TileBuffer::new(spill.clone(), offset, bytes);
-            offset += spill_range_bytes(bytes);
+            sizing.blocks.tile_bytes(&tile, &exchange.costs(&tile), pieces, compaction)
+        };
+        let mut expected = PerInputBox::default();
+        let mut new_tile = |(&(index, _), buffer): (&(u32, _), TileBuffer)| {
             let blocks = || Arc::new(context.batches.expected_blocks(sub_shuffle, index));
             let expected = expected.get(sub_shuffle, index, blocks).clone();
             Mutex::new(OwnedTile::new(context, index, expected, buffer, ownership.uses_feedback))
         };
         let shards = ownership.shards.iter().map(|&index| {
             let shard = sub_shuffle.shard(index);
-            let tiles: Vec<_> = shard.tiles.iter().map(|&(tile, _)| new_tile(tile)).collect();
+            let limits: Vec<_> = shard.tiles.iter().map(limit_bytes).collect();
+            let spaces = space.take_shard(context, &limits).into_iter().zip(limits);
+            let buffers = spaces.map(|(space, limit_bytes)| TileBuffer::new(space, limit_bytes));
+            let tiles: Vec<_> = shard.tiles.iter().zip(buffers).map(&mut new_tile).collect();
             let incomplete = tiles.iter().filter(|tile| !tile.lock().is_complete()).count().into();
             let missing = tiles.iter().map(|tile| tile.lock().missing()).collect();
             let Ownership { number: ownership, uses_feedback, .. } = *ownership;
@@ -281,7 +280,7 @@ impl Owner {
             let blocks = sets.iter().flat_map(|lacking| lacking.blocks.iter());
             let batches: BatchSet =
                 blocks.map(|block| self.context.batches.of_block(block)).collect();
-            let first_rounds = Lacking::common_first_rounds(&sets, &self.context.batches);
+            let first_rounds = Lacking::first_rounds_of(&sets, &self.context.batches);
             match missing.last_mut() {
                 Some(last) if last.batches == batches && last.first_rounds == first_rounds => {
                     last.shards.push(held.index);
@@ -369,6 +368,7 @@ impl Owner {
                 state.spill_losses += 1;
                 if matches!(error, SpillError::Disk(_)) || state.spill_losses > MAX_SPILL_LOSSES {
                     context.budgets.quarantine_scratch(error.to_string());
+                    context.worker.status_changed.notify_one();
                 }
             }
             ShardError::Exchange(gridshift_reduce::Error::FeedbackFailed) => {

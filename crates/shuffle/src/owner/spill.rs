@@ -10,22 +10,15 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use gridshift_runtime::{Budgets, Buffer, Reservation, SpillFile, size_class};
+use gridshift_runtime::{Budgets, Reservation, SpillFile};
 use gridshift_timing::{Activity, during};
-use parking_lot::RwLock;
 
 use super::context::OwnerContext;
 use crate::{
     Wait,
     config::{MIN_PADDED_RUN_BYTES, PAGE_BYTES},
-    wire::{
-        Backing,
-        frame::{CHECKSUM, checksum},
-    },
+    wire::frame::{CHECKSUM, checksum},
 };
-
-/// Memory that stands in for a file is locked in stripes of this length, so that many threads can use it.
-const STRIPE_BYTES: u64 = 8 << 20;
 
 /// Why spilled bytes are lost.
 #[derive(Debug, thiserror::Error)]
@@ -36,18 +29,13 @@ pub(crate) enum SpillError {
     Damaged,
 }
 
-/// The scratch space or memory that is reserved for the tiles of one ownership.
-pub(super) enum Spill {
+/// The scratch space that is reserved for the tiles of one ownership.
+pub(super) struct Spill {
     /// The file is created when it is first needed. It is declared first, so that it is deleted
     /// before its reservation is released.
-    Scratch {
-        file: OnceLock<io::Result<Box<dyn SpillFile>>>,
-        _reservation: Reservation,
-        budgets: Arc<Budgets>,
-    },
-    /// Memory stands in for the file on a node whose scratch budget is too small. Each buffer has
-    /// [`STRIPE_BYTES`] of it, but the last.
-    Memory(Vec<RwLock<Buffer>>),
+    file: OnceLock<io::Result<Box<dyn SpillFile>>>,
+    _reservation: Reservation,
+    budgets: Arc<Budgets>,
 }
 
 /// One run of blocks in a spill file, with its checksum.
@@ -83,26 +71,11 @@ impl SpillExtent {
 }
 
 impl Spill {
-    /// The memory that stands in for a file of `bytes`.
-    pub fn memory_bytes(bytes: u64) -> u64 {
-        bytes - bytes % STRIPE_BYTES + size_class(bytes % STRIPE_BYTES)
-    }
-
-    pub fn reserve(context: &OwnerContext, backing: Backing, bytes: u64) -> Option<Self> {
-        let budgets = &context.budgets;
-        Some(match backing {
-            Backing::Scratch => Self::Scratch {
-                file: OnceLock::new(),
-                _reservation: budgets.scratch_cache.reserve_evicting(bytes)?,
-                budgets: budgets.clone(),
-            },
-            Backing::Memory => {
-                let mut reservation = budgets.memory.try_reserve(Self::memory_bytes(bytes), 0)?;
-                let stripe = |(_, part): (_, Range<usize>)| {
-                    RwLock::new(budgets.buffer_pool.carve(&mut reservation, part.len() as u64))
-                };
-                Self::Memory(stripes_of(0..bytes).map(stripe).collect())
-            }
+    pub fn reserve(budgets: &Arc<Budgets>, bytes: u64) -> Option<Self> {
+        Some(Self {
+            file: OnceLock::new(),
+            _reservation: budgets.scratch_cache.reserve_evicting(bytes)?,
+            budgets: budgets.clone(),
         })
     }
 
@@ -112,31 +85,17 @@ impl Spill {
         offset: u64,
         bytes: &[u8],
     ) -> Result<(), SpillError> {
-        match self {
-            Self::Scratch { file, .. } => {
-                let _waiting = context.report_state.waiting(Wait::Disk);
-                let create = || context.scope.host().spill_file();
-                let write = || opened(file.get_or_init(create))?.write_at(offset, bytes);
-                during(Activity::Spill, || context.budgets.on_scratch(write))?;
-                context.report_state.pending().costs.bytes_spilled += bytes.len() as u64;
-            }
-            Self::Memory(memory) => {
-                let mut done = 0;
-                for (stripe, part) in stripes_of(offset..offset + bytes.len() as u64) {
-                    done += part.len();
-                    memory[stripe].write()[part.clone()]
-                        .copy_from_slice(&bytes[done - part.len()..done]);
-                }
-            }
-        }
+        let _waiting = context.report_state.waiting(Wait::Disk);
+        let create = || context.scope.host().spill_file();
+        let write = || opened(self.file.get_or_init(create))?.write_at(offset, bytes);
+        during(Activity::Spill, || self.budgets.on_scratch(write))?;
+        context.report_state.pending().costs.bytes_spilled += bytes.len() as u64;
         Ok(())
     }
 
     /// Tells the file that it will be read several times, so that the page cache is worth using.
     pub fn expect_rereads(&self) {
-        if let Self::Scratch { file, .. } = self
-            && let Some(Ok(file)) = file.get()
-        {
+        if let Some(Ok(file)) = self.file.get() {
             file.expect_rereads();
         }
     }
@@ -144,32 +103,11 @@ impl Spill {
     /// Reads `range` of the spill into the start of `into`.
     pub fn read<'a>(&self, range: Range<u64>, into: &'a mut [u8]) -> Result<&'a [u8], SpillError> {
         let into = &mut into[..(range.end - range.start) as usize];
-        match self {
-            _ if into.is_empty() => {}
-            Self::Scratch { file, budgets, .. } => {
-                let file = opened(file.get().ok_or(SpillError::Damaged)?)?;
-                let read = || file.read_at(range.start, into);
-                during(Activity::Spill, || budgets.on_scratch(read))?;
-            }
-            Self::Memory(memory) => {
-                let mut done = 0;
-                for (stripe, part) in stripes_of(range) {
-                    done += part.len();
-                    into[done - part.len()..done].copy_from_slice(&memory[stripe].read()[part]);
-                }
-            }
-        }
+        let file = opened(self.file.get().ok_or(SpillError::Damaged)?)?;
+        let read = || file.read_at(range.start, into);
+        during(Activity::Spill, || self.budgets.on_scratch(read))?;
         Ok(into)
     }
-}
-
-/// The stripes that `range` touches, each with the part of it that the range covers.
-fn stripes_of(range: Range<u64>) -> impl Iterator<Item = (usize, Range<usize>)> {
-    (range.start / STRIPE_BYTES..range.end.div_ceil(STRIPE_BYTES)).map(move |stripe| {
-        let within =
-            |offset: u64| offset.saturating_sub(stripe * STRIPE_BYTES).min(STRIPE_BYTES) as usize;
-        (stripe as usize, within(range.start)..within(range.end))
-    })
 }
 
 fn opened(file: &io::Result<Box<dyn SpillFile>>) -> io::Result<&dyn SpillFile> {

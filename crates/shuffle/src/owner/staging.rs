@@ -3,13 +3,43 @@
 //! A write cannot be cancelled, so these outlive the scope that began them. A node that wakes from a
 //! pause after it was replaced sees its writes end, finds the slot settled, and removes what it wrote.
 
-use std::convert::Infallible;
+use std::{convert::Infallible, time::Duration};
 
 use futures::stream;
 use gridshift_runtime::Scope;
-use gridshift_storage::{Claim, Destination, FilePart, Staged};
+use gridshift_storage::{Claim, Destination, FilePart, Staged, WatchedRequest};
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
+use tokio::{
+    sync::mpsc,
+    time::{Instant, sleep},
+};
+
+use super::{OwnerContext, error::ShardError};
+
+/// For how long after a write has first been given up it is begun again. With that write and the last, this
+/// stays within a job's deadline, so that the job fails with the store's own error.
+const MAX_OUTAGE: Duration = Duration::from_mins(1);
+const OUTAGE_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Repeats `write` while DEST is away. Dropping a finished shard would only have it read again, and if
+/// just this node gets no answer, the coordinator takes it off the job (journal 4242).
+pub(super) async fn outlasting_outage<T, Write: Future<Output = Result<T, ShardError>>>(
+    context: &OwnerContext,
+    write: impl Fn() -> Write,
+) -> Result<T, ShardError> {
+    let mut outage = None;
+    loop {
+        let outcome = write().await;
+        let Err(ShardError::Store(error)) = &outcome else { return outcome };
+        // The delays between tries count towards the job's deadline too.
+        let begin = || (Instant::now(), WatchedRequest::begin(&context.attempt.dest));
+        if !error.is_transient() || outage.get_or_insert_with(begin).0.elapsed() >= MAX_OUTAGE {
+            return outcome;
+        }
+        tracing::debug!(%error, "a finished shard waits for DEST");
+        sleep(OUTAGE_RETRY_DELAY).await;
+    }
+}
 
 /// The latest group of one owner's [`StagingWrites`].
 #[derive(Default)]

@@ -21,7 +21,11 @@ use gridshift_timing::Activity;
 use tokio::sync::mpsc;
 
 use super::{
-    OwnedShard, context::OwnerContext, error::ShardError, staging::StagingWrites, tile::OwnedTile,
+    OwnedShard,
+    context::OwnerContext,
+    error::ShardError,
+    staging::{StagingWrites, outlasting_outage},
+    tile::OwnedTile,
 };
 use crate::{Wait, config::StreamMemory, receipts::Receipt};
 
@@ -164,13 +168,16 @@ pub(super) async fn stage(
     let _stream = context.open_streams.acquire().await;
     // One part of an upload cannot be retried alone. The tile's blocks are still here, so the whole
     // file is made and uploaded again.
-    let mut retries = Backoff::for_transfers();
-    loop {
-        match try_stage(context, shard).await {
-            Err(ShardError::Store(error)) => retries.wait_after(error).await?,
-            outcome => return outcome,
+    let with_retries = || async {
+        let mut retries = Backoff::for_transfers();
+        loop {
+            match try_stage(context, shard).await {
+                Err(ShardError::Store(error)) => retries.wait_after(error).await?,
+                outcome => return outcome,
+            }
         }
-    }
+    };
+    outlasting_outage(context, with_retries).await
 }
 
 async fn try_stage(

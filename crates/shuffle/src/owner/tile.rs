@@ -431,7 +431,7 @@ impl OwnedTile {
             choices.into_iter().find(|&(len, work)| size_class(len) + work <= reservation.bytes());
         if fitting.is_none() && !context.is_single_pass {
             // The receiver will stream all blocks several times.
-            buffer.spill().expect_rereads();
+            buffer.expect_rereads();
         }
         let len = fitting.map_or(buffer.streaming_bytes(), |(len, _)| len);
         context.budgets.buffer_pool.buffer(reservation, len as usize)

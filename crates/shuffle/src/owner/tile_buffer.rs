@@ -1,4 +1,5 @@
 //! The blocks of one tile: in memory while there is some to spare, and then in the tile's spill range.
+//! On a node without scratch they stay in the memory that is reserved for their shard.
 //!
 //! ```text
 //!   run:  │ length │ block ░│ length │ block ░░│ ...      the same in memory and on disk
@@ -8,7 +9,7 @@
 //! stay compressed until a receiver needs them. They count against the tile's limit at their
 //! decompressed size, since that limit also sizes the memory that they are decompressed into.
 
-use std::{ops::Range, sync::Arc};
+use std::ops::Range;
 
 use gridshift_events::Event;
 use gridshift_reduce::{BandAssembler, BlockCodec, BlockVisitor, Blocks, Error};
@@ -17,14 +18,12 @@ use gridshift_runtime::Buffer;
 use super::{
     context::OwnerContext,
     error::ShardError,
+    space::TileSpace,
     spill::{Spill, SpillError, SpillExtent},
 };
 use crate::config::{PAGE_BYTES, RECORD_OVERHEAD_BYTES};
 
 pub(super) struct TileBuffer {
-    spill: Arc<Spill>,
-    /// The offset of the tile's range in the spill.
-    start: u64,
     /// The most that the tile's runs may hold, wherever they are.
     limit_bytes: u64,
     /// What the blocks so far count for against `limit_bytes`.
@@ -37,6 +36,7 @@ pub(super) struct TileBuffer {
     runs: Vec<BlockRun>,
     /// The bytes of the runs that are in memory.
     resident_bytes: u64,
+    space: TileSpace,
 }
 
 struct BlockRun {
@@ -99,10 +99,9 @@ pub(crate) fn records(mut run: &[u8]) -> impl Iterator<Item = &[u8]> {
 }
 
 impl TileBuffer {
-    pub fn new(spill: Arc<Spill>, start: u64, limit_bytes: u64) -> Self {
+    pub fn new(space: TileSpace, limit_bytes: u64) -> Self {
         Self {
-            spill,
-            start,
+            space,
             limit_bytes,
             held_bytes: 0,
             max_decompressed_bytes: 0,
@@ -115,11 +114,12 @@ impl TileBuffer {
 
     /// The part of the tile's spill range that is used.
     fn spilled(&self) -> Range<u64> {
-        self.start..self.extents.last().map_or(self.start, |extent| extent.range.end)
+        let TileSpace::Scratch(_, start) = self.space else { return 0..0 };
+        start..self.extents.last().map_or(start, |extent| extent.range.end)
     }
 
     fn spilled_bytes(&self) -> u64 {
-        self.spilled().end - self.start
+        self.spilled().end - self.spilled().start
     }
 
     pub fn limit_bytes(&self) -> u64 {
@@ -137,8 +137,17 @@ impl TileBuffer {
         self.max_decompressed_bytes > 0
     }
 
-    pub fn spill(&self) -> &Spill {
-        &self.spill
+    /// The tile's spill. Only a tile that has one ever has extents, or lacks memory.
+    fn spill(&self) -> &Spill {
+        let TileSpace::Scratch(spill, _) = &self.space else { unreachable!("it has no spill") };
+        spill
+    }
+
+    /// Says that the spilled blocks will be read several times.
+    pub fn expect_rereads(&self) {
+        if let TileSpace::Scratch(spill, _) = &self.space {
+            spill.expect_rereads();
+        }
     }
 
     pub fn resident_bytes(&self) -> u64 {
@@ -164,6 +173,11 @@ impl TileBuffer {
     /// spilling.
     pub fn make_room_in_memory(&mut self, context: &OwnerContext, block: &[u8]) -> bool {
         if self.runs.last().is_some_and(|run| run.fits(block)) {
+            return true;
+        }
+        if let TileSpace::Memory(memory) = &self.space {
+            let run = memory.run_for(context, record_len(block) as u64, self.limit_bytes);
+            self.runs.push(BlockRun::new(run));
             return true;
         }
         // A large block would leave too much of a run unused, so it gets one of its own size.
@@ -192,14 +206,19 @@ impl TileBuffer {
                 None => return self.spill_block(context, block, elements),
             }
         }
-        self.runs.last_mut().expect("room was just made").push(block, elements);
+        let last = self.runs.len() - 1;
+        self.runs[last].push(block, elements);
+        if last > 0 && self.runs[last].buffer.len() == record_len(block) {
+            // The block has a run of its own, so the one before it goes on being filled.
+            self.runs.swap(last - 1, last);
+        }
         self.resident_bytes += record_len(block) as u64;
         Ok(())
     }
 
-    /// Spills all runs, and frees their memory.
+    /// Spills all runs and frees their memory, if it is borrowed.
     pub fn evict(&mut self, context: &OwnerContext) -> Result<(), SpillError> {
-        while self.spill_run(context)?.is_some() {}
+        while matches!(self.space, TileSpace::Scratch(..)) && self.spill_run(context)?.is_some() {}
         Ok(())
     }
 
@@ -209,7 +228,7 @@ impl TileBuffer {
         let extent = SpillExtent::after(self.spilled().end, &[run.bytes()], run.elements.clone());
         self.note_range(&run.elements);
         let Range { start, end } = extent.range;
-        self.spill.write(context, start, &run.buffer[..(end - start) as usize])?;
+        self.spill().write(context, start, &run.buffer[..(end - start) as usize])?;
         self.extents.push(extent);
         Ok(Some(BlockRun::new(run.buffer)))
     }
@@ -227,9 +246,9 @@ impl TileBuffer {
         let extent = SpillExtent::after(self.spilled().end, &[&length, block, padding], elements);
         let Range { start, end } = extent.range;
         let block_end = start + 8 + block.len() as u64;
-        self.spill.write(context, start, &length)?;
-        self.spill.write(context, start + 8, block)?;
-        self.spill.write(context, block_end, &ZEROS[..(end - block_end) as usize])?;
+        self.spill().write(context, start, &length)?;
+        self.spill().write(context, start + 8, block)?;
+        self.spill().write(context, block_end, &ZEROS[..(end - block_end) as usize])?;
         self.extents.push(extent);
         Ok(())
     }
@@ -277,7 +296,7 @@ impl TileBuffer {
         };
         for extent in &self.extents {
             if touches(assembler, &extent.elements) {
-                let bytes = self.spill.read(extent.range.clone(), staging)?;
+                let bytes = self.spill().read(extent.range.clone(), staging)?;
                 place_run(assembler, extent.run_in(bytes, extent.range.start)?)?;
             }
         }
@@ -299,7 +318,7 @@ impl TileBuffer {
     /// in [`Self::run_lens`].
     pub fn copy_run(&self, index: usize, out: &mut [u8]) -> Result<(), SpillError> {
         if let Some(extent) = self.extents.get(index) {
-            let bytes = self.spill.read(extent.range.clone(), out)?;
+            let bytes = self.spill().read(extent.range.clone(), out)?;
             return extent.run_in(bytes, extent.range.start).map(drop);
         }
         let run = self.runs[index - self.extents.len()].bytes();
@@ -308,7 +327,7 @@ impl TileBuffer {
     }
 
     pub fn clear(&mut self) {
-        *self = Self::new(self.spill.clone(), self.start, self.limit_bytes);
+        *self = Self::new(self.space.clone(), self.limit_bytes);
     }
 
     /// The length of the buffer that all blocks can be loaded into at once.
@@ -354,10 +373,12 @@ impl TileBuffer {
                 Ok(())
             })?;
         } else {
-            let spilled = self.spill.read(self.spilled(), buffer)?;
             blocks.extend(self.runs.iter().flat_map(|run| records(run.bytes())));
-            for extent in &self.extents {
-                blocks.extend(records(extent.run_in(spilled, self.start)?));
+            if !self.extents.is_empty() {
+                let spilled = self.spill().read(self.spilled(), buffer)?;
+                for extent in &self.extents {
+                    blocks.extend(records(extent.run_in(spilled, self.spilled().start)?));
+                }
             }
         }
         Ok(work(&blocks)?)
@@ -397,7 +418,7 @@ impl TileBuffer {
         mut visit: impl FnMut(&[u8]) -> Result<(), Error>,
     ) -> Result<(), ShardError> {
         for extent in &self.extents {
-            let bytes = self.spill.read(extent.range.clone(), staging)?;
+            let bytes = self.spill().read(extent.range.clone(), staging)?;
             records(extent.run_in(bytes, extent.range.start)?).try_for_each(&mut visit)?;
         }
         Ok(self.runs.iter().flat_map(|run| records(run.bytes())).try_for_each(visit)?)

@@ -9,7 +9,7 @@
 //!
 //! All of this runs on a compute thread, and none of it touches the network.
 
-use std::{mem, sync::Arc};
+use std::{collections::BTreeSet, mem, sync::Arc};
 
 use gridshift_reduce::{BlockInputs, BlockSender};
 use gridshift_runtime::{Buffer, Reservation};
@@ -42,6 +42,8 @@ pub(super) struct Batch {
     rounds_read: usize,
     /// The batch, the round at which this reading began, and whether it has been [cut](Self::cut).
     label: BlockLabel,
+    /// See [`ReadRequest::cuts`].
+    cuts: BTreeSet<u32>,
     /// The tiles that get blocks, in the order of sending, which keeps each owner's together.
     runs: Vec<RunSenders>,
     /// The first of `runs` that may still be due a block for the rounds read so far.
@@ -94,6 +96,7 @@ impl Batch {
                 first_round: read.first_round,
                 is_cut: false,
             },
+            cuts: read.cuts.clone(),
             next_run: runs.len(),
             next_tile: 0,
             runs,
@@ -140,6 +143,11 @@ impl Batch {
     fn next_round(&self) -> u32 {
         let last_read = self.rounds_read.checked_sub(1).map(|index| &self.inputs.rounds[index]);
         last_read.map_or(self.label.first_round, |round| round.number + 1)
+    }
+
+    /// Whether some tiles need a reading that begins here.
+    pub fn is_cut_due(&self) -> bool {
+        self.next_round() > self.label.first_round && self.cuts.contains(&self.next_round())
     }
 
     /// Ends the reading here. The partial results of the rounds read since it began are then due.

@@ -169,7 +169,7 @@ impl Reader {
         let Some(cache) = &self.feedback else { return };
         let max_bytes = self.context.sizing().frames.max_bytes;
         let (max_len, mut entry) = (max_bytes as usize - HEADER_LEN, Vec::new());
-        if self.log.keeps_all() {
+        if self.log.keeps_feedback() {
             messages.retain(|message| {
                 let header = message.block_header();
                 let len = size_of_val(&header) + message.bytes.len().next_multiple_of(8);

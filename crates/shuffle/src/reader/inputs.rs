@@ -5,13 +5,13 @@ use gridshift_grid::{Input, Region};
 
 use super::{
     context::ReaderContext,
+    log::Keeps,
     routes::Routes,
     tile_runs::{Destination, TileRun, rotate_left, tile_runs},
 };
 use crate::{config::Round, wire::ReadRequest};
 
 /// The inputs that are read for one batch, round by round.
-#[expect(clippy::struct_excessive_bools, reason = "they are independent")]
 pub(super) struct BatchInputs {
     /// The inputs' numbers in the sub-shuffle.
     numbers: Vec<u32>,
@@ -21,8 +21,8 @@ pub(super) struct BatchInputs {
     wanted: Region,
     /// Whether the batch is read again after a loss, for the lost tiles alone.
     is_repair: bool,
-    /// Whether blocks are also made for the shards that have them, so that the log can serve a later loss.
-    fills_log: bool,
+    /// The blocks that no owner lacks, and that are made for the log all the same.
+    fills_log: Keeps,
     /// Whether the inputs are only decoded, and go to no tile.
     pub is_trial: bool,
     /// Whether the inputs are decoded in a child process.
@@ -31,16 +31,11 @@ pub(super) struct BatchInputs {
 
 impl BatchInputs {
     /// The inputs that `read` needs. After a loss this goes through all their tiles, and so blocks.
-    /// If the log `keeps_all`, a batch is read whole again: the reader that kept it is lost.
-    pub fn new(
-        context: &ReaderContext,
-        read: &ReadRequest,
-        routes: &Routes,
-        keeps_all: bool,
-    ) -> Self {
+    /// If the log `keeps` all, a batch is read whole again: the reader that kept it is lost.
+    pub fn new(context: &ReaderContext, read: &ReadRequest, routes: &Routes, keeps: Keeps) -> Self {
         // Where feedback has failed, a repair reads what the logs have already.
-        let fills_log =
-            keeps_all && routes.table.ownerships.iter().all(|ownership| ownership.uses_feedback);
+        let has_failed = routes.table.ownerships.iter().any(|ownership| !ownership.uses_feedback);
+        let fills_log = Keeps { all: keeps.all && !has_failed, ..keeps };
         let (sub_shuffle, all) = (context.sub_shuffle(), context.batches.inputs(read.batch));
         let destination_of = read.repair.then(|| destination_of_shards(read, routes, fills_log));
         let is_needed = |&input: &u32| match &destination_of {
@@ -88,7 +83,7 @@ impl BatchInputs {
             rounds: (0..numbers.len()).step_by(len).map(round).collect(),
             wanted: context.sub_shuffle().region(),
             is_repair: false,
-            fills_log: false,
+            fills_log: Keeps::default(),
             is_trial: true,
             is_suspect: read.is_suspect,
         }
@@ -154,11 +149,13 @@ impl BatchInputs {
 fn destination_of_shards(
     read: &ReadRequest,
     routes: &Routes,
-    fills_log: bool,
+    keeps: Keeps,
 ) -> impl Fn(u32) -> Option<Destination> {
     move |shard| {
         let ownership = routes.of_shard(shard)?;
-        let lacks = !read.complete.contains(&ownership) && routes.ownership(ownership).is_some();
+        let has_owner = routes.ownership(ownership).is_some();
+        let lacks = has_owner && !read.complete.contains(&ownership);
+        let fills_log = if has_owner { keeps.all } else { keeps.waiting };
         Some(Destination { ownership, lacks }).filter(|_| lacks || fills_log)
     }
 }

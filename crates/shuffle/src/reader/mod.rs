@@ -102,7 +102,9 @@ impl Reader {
     /// the blocks.
     pub fn follow(&self, table: Arc<RoutingTable>) {
         self.log.follow(&table);
-        let routes = self.routes.borrow().next(table, self.context.sub_shuffle().shards());
+        let can_hold = self.log.can_hold_shards(table.waiting.len());
+        let routes =
+            self.routes.borrow().next(table, self.context.sub_shuffle().shards(), can_hold);
         self.routes.send_replace(Arc::new(routes));
     }
 
@@ -253,7 +255,7 @@ impl Reader {
             let is_remote =
                 ownership.is_some_and(|ownership| ownership.owner.id != context.worker.me.id);
             let kind = EntryKind::Blocks { batch: number, is_filtered };
-            let is_queued = self.log.append(kind, frame.block_section(), is_remote) && is_remote;
+            let is_queued = self.log.append(kind, frame.block_section(), is_remote);
             if ownership.is_some() && !is_queued && (is_remote || !self.owner.try_insert(&frame)) {
                 return Some((destination.ownership, frame));
             }

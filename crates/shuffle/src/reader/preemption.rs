@@ -100,8 +100,8 @@ impl Reader {
     async fn routes_and_inputs(&self, read: &ReadRequest) -> (Arc<Routes>, Arc<BatchInputs>) {
         let routes = self.routes.borrow().clone();
         let (context, request, table) = (self.context.clone(), read.clone(), routes.clone());
-        let keeps_all = self.log.keeps_all();
-        let inputs = move || Arc::new(BatchInputs::new(&context, &request, &table, keeps_all));
+        let keeps = self.log.keeps();
+        let inputs = move || Arc::new(BatchInputs::new(&context, &request, &table, keeps));
         (routes, if read.repair { self.context.scope.blocking(inputs).await } else { inputs() })
     }
 
@@ -195,9 +195,10 @@ impl Reader {
                     fetches.wait(context, &inputs, round).await?;
                     Result::<_>::Ok(context.read_permit().await)
                 };
+                let is_cut_due = batch.is_cut_due();
                 tokio::select! {
                     biased;
-                    () = cut_before.wait_for(|&before| began < before).map(drop) => {
+                    () = cut_before.wait_for(|&before| is_cut_due || began < before).map(drop) => {
                         self.await_delivery(in_flight).await;
                         batch.cut();
                         if context.report_state.pending().is_leaving {
@@ -246,6 +247,7 @@ impl Reader {
                 batch.read_round(&context, fetches.round.take())?;
                 // An attempt that has ended has lost its permit too, so this also stops its work.
                 if batch.is_read()
+                    || batch.is_cut_due()
                     || began < *cut_before.borrow()
                     || batch.next_destination(&context).is_some()
                     || budgets.cpu_permits.is_preempted(permit_number)

@@ -4,6 +4,9 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use crate::wire::{Ownership, RoutingTable};
 
+/// The ownership that blocks are written for if their shard has never had one. They only go into the log.
+const NO_OWNERSHIP: u64 = 0;
+
 #[derive(Default)]
 pub(super) struct Routes {
     pub table: Arc<RoutingTable>,
@@ -15,18 +18,18 @@ pub(super) struct Routes {
 }
 
 impl Routes {
-    /// The routes that follow these, in a sub-shuffle of so many `shards`.
-    pub fn next(&self, table: Arc<RoutingTable>, shards: u32) -> Self {
-        let owned = || {
-            table.ownerships.iter().flat_map(|ownership| {
-                ownership.shards.iter().map(|&shard| (shard, ownership.number))
-            })
-        };
-        // A pass begins only when the shards of the one before are staged.
-        let begins_pass = owned().any(|(shard, _)| self.of_shard(shard).is_none());
-        let mut of_shard = if begins_pass { Vec::new() } else { self.of_shard.clone() };
-        of_shard.resize(shards as usize, None);
-        owned().for_each(|(shard, number)| of_shard[shard as usize] = Some(number));
+    /// The routes that follow these, in a sub-shuffle of so many `shards`. Those that wait for their
+    /// first owner get blocks only if the log `can_hold` so many.
+    pub fn next(&self, table: Arc<RoutingTable>, shards: u32, can_hold: bool) -> Self {
+        let mut of_shard = vec![None; shards as usize];
+        for &shard in &table.waiting {
+            of_shard[shard as usize] = self.of_shard(shard).or(can_hold.then_some(NO_OWNERSHIP));
+        }
+        for Ownership { number, shards, .. } in &table.ownerships {
+            for &shard in shards {
+                of_shard[shard as usize] = Some(*number);
+            }
+        }
         let positions =
             table.ownerships.iter().map(|ownership| ownership.number).zip(0..).collect();
         Self { table, of_shard, positions }

@@ -75,10 +75,12 @@ fn control_messages() {
         uses_feedback: true,
         shards: vec![3],
     };
-    let routes = Some(RoutingTable { version: 4, ownerships: vec![ownership] }.into());
+    let routes =
+        Some(RoutingTable { version: 4, ownerships: vec![ownership], waiting: vec![8, 9] }.into());
     let reads = vec![ReadRequest {
         batch: 5,
         first_round: 0,
+        cuts: [2].into(),
         complete: [3].into(),
         repair: true,
         is_suspect: false,

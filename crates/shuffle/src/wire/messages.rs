@@ -47,6 +47,10 @@ pub(crate) struct RoutingTable {
     /// Counts up from 1 within a leader's term.
     pub version: u64,
     pub ownerships: Vec<Ownership>,
+    /// The shards that are in no ownership and not staged: those that have lost their owner, or wait
+    /// for a later pass.
+    #[serde(with = "super::shard_runs")]
+    pub waiting: Vec<u32>,
 }
 
 /// What an owner holds, and what it still lacks.
@@ -68,8 +72,8 @@ pub(crate) struct MissingBatches {
     #[serde(with = "super::shard_runs")]
     pub shards: Vec<u32>,
     pub batches: BatchSet,
-    /// For each of those batches whose start all the shards have, the first round that one lacks.
-    pub first_rounds: BTreeMap<u32, u32>,
+    /// For each of those batches that was cut, the rounds at which the shards' tiles need a reading to begin.
+    pub first_rounds: BTreeMap<u32, BTreeSet<u32>>,
 }
 
 /// Tells a reader to read one batch, and to send its blocks.
@@ -78,6 +82,9 @@ pub(crate) struct ReadRequest {
     pub batch: u32,
     /// The round to begin with. A reader that left has delivered those before it.
     pub first_round: u32,
+    /// The later rounds at which other tiles need a reading to begin. The reader cuts the batch at each,
+    /// so that one read serves all tiles.
+    pub cuts: BTreeSet<u32>,
     /// The ownerships that need no blocks of the batch. Any others get theirs, also those that are
     /// made after this request.
     pub complete: BTreeSet<u64>,

@@ -183,7 +183,7 @@ impl Checkpointer {
                 // A margin, since one save that runs out of time is the last.
                 let max_bytes = measured_bytes_per_s.map_or(assumed, |speed: f64| speed / 2.0)
                     * time.as_secs_f64();
-                if !is_churning && self.should_cut(max_bytes).await {
+                if self.should_cut(max_bytes).await {
                     reader.cut_batches_before(Instant::now() - period / UNCUT_AGE_DIVISOR);
                     // All members cut at the same time, and the sums of each must reach this owner.
                     sleep(period / divisor / 2).await;
@@ -346,7 +346,7 @@ impl Checkpointer {
         shards.extend(receipts);
         let hash = move || blocks_hash(&context.attempt, &context.batches);
         let index = Index {
-            layout: Layout::of(&self.context.attempt),
+            layout: Layout::of(&self.context.attempt, self.context.gate.is_store_bound()),
             blocks_hash: self.context.scope.blocking(hash).await,
             versions,
             revision: self.revision.fetch_add(1, Relaxed) + 1,

@@ -51,6 +51,8 @@ pub(crate) struct Member {
     /// The scope of the reader and the owner. Reports go on after it has ended.
     scope: Scope,
     attempt: Arc<Attempt>,
+    /// See [`Task::writes_much`](crate::Task::writes_much).
+    writes_much: bool,
     /// A random number that tells this member from an earlier one on the same node.
     number: u64,
     /// The sequence number of the next report.
@@ -113,6 +115,7 @@ impl Member {
         let (roles, ends_roles) = scope.child();
         let member = Arc::new(Self {
             number: scope.host().random(),
+            writes_much: attempt.task.writes_much(),
             leader: watch::Sender::new((assignment.leader.clone(), assignment.epoch)),
             reports: AtomicU64::new(1),
             gate: worker.budgets.priority_gate.enter(priority.clone()),
@@ -230,6 +233,7 @@ impl Member {
             self.roles.get_or_init(|| (Reader::new(reader, owner.clone()), owner.clone()));
         let cut = reader.clone();
         scope.spawn(async move { checkpointer.save_periodically(&cut).await });
+        self.set_read_state(&LeaderSession::default(), ReadState::Idle);
         report_state.changed.notify_one();
         loop {
             tokio::time::sleep(PRESSURE_POLL_INTERVAL).await;
@@ -296,7 +300,7 @@ impl Member {
                 }
                 // The leader may not have learnt of its own role yet, so this is no reason to stop.
                 failure => {
-                    self.gate.set_state(ReadState::Idle);
+                    self.set_read_state(&session, ReadState::Idle);
                     if let Err(error) = failure {
                         self.on_failed_report(leader, &error);
                     }
@@ -305,6 +309,17 @@ impl Member {
                 }
             }
         }
+    }
+
+    /// Tells the gate that the attempt is in this `state`. One that writes much counts as reading while
+    /// it awaits its first routes, or the job's next one could overtake it. That lasts only briefly,
+    /// since it may be waiting for space which that one has.
+    fn set_read_state(&self, session: &LeaderSession, state: ReadState) {
+        let is_about_to_read = self.writes_much
+            && session.routes_version == 0
+            && self.roles.get().is_some()
+            && self.started_at.elapsed() < self.worker.timeouts.report_interval();
+        self.gate.set_state(if is_about_to_read { ReadState::Reading } else { state });
     }
 
     /// Whether this member has lately spent most of its time waiting for its store. A wait for
@@ -402,7 +417,16 @@ impl Member {
         acknowledged: &Report,
         response: ReportResponse,
     ) {
-        self.gate.set_state(response.read_state);
+        // If the job's next sub-shuffle shared the store with these last batches, both would end their
+        // reading together, and then leave the store idle while they write (journal 4241).
+        let keeps_store = self.writes_much
+            && response.read_state == ReadState::Draining
+            && !acknowledged.reading.is_empty()
+            && acknowledged.store_use.is_fetching;
+        self.set_read_state(
+            session,
+            if keeps_store { ReadState::Reading } else { response.read_state },
+        );
         if let Some(is_store_bound) = response.mostly_waits_for_store {
             self.gate.set_store_bound(is_store_bound);
         }

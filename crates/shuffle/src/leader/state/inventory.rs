@@ -13,7 +13,7 @@ use gridshift_runtime::NodeId;
 use tokio::time::Instant;
 
 use super::{Leader, LeaderAction, members::MemberState, queue::Delivery};
-use crate::wire::{BatchSet, Inventory, MissingBatches, RoutingTable};
+use crate::wire::{BatchSet, Inventory, MissingBatches, Ownership, RoutingTable};
 
 /// Owners mostly lack the same batches, so equal groups are sought among only this many recent
 /// ones.
@@ -39,10 +39,7 @@ impl Leader {
         if !self.has_pass_begun() {
             if self.has_new_loss && !self.routes.ownerships.is_empty() {
                 // Every shard starts again, so readers should stop sending at once.
-                self.routes = Arc::new(RoutingTable {
-                    version: self.routes.version + 1,
-                    ownerships: Vec::new(),
-                });
+                self.set_routes(Vec::new());
             }
             self.missing.clear();
             self.queue.retain(&BatchSet::default());
@@ -122,11 +119,20 @@ impl Leader {
         self.has_unrouted_shards = !self.ownerships.are_all_adopted();
         if std::mem::take(&mut self.ownerships.has_new_routes) {
             let ownerships: Vec<_> = self.ownerships.adopted().cloned().collect();
-            self.round.has_new_owners = self.queue.has_deliveries();
+            self.round.has_new_owners = self.queue.readers().next().is_some();
             self.routed_shards = ownerships.iter().map(|ownership| ownership.shards.len()).sum();
-            self.routes = Arc::new(RoutingTable { version: self.routes.version + 1, ownerships });
+            self.set_routes(ownerships);
             self.notify_members();
         }
+    }
+
+    fn set_routes(&mut self, ownerships: Vec<Ownership>) {
+        let mut is_waiting = vec![true; self.ownerships.shard_sizes.len()];
+        let routed = ownerships.iter().flat_map(|ownership| &ownership.shards);
+        routed.chain(self.receipts.keys()).for_each(|&shard| is_waiting[shard as usize] = false);
+        let waiting = (0..).zip(is_waiting).filter_map(|(shard, waits)| waits.then_some(shard));
+        let (version, waiting) = (self.routes.version + 1, waiting.collect());
+        self.routes = Arc::new(RoutingTable { version, ownerships, waiting });
     }
 
     /// Queues each batch that some shard lacks, and that no live reader will deliver.

@@ -55,7 +55,7 @@ use crate::{
     CacheHits, Wait,
     health::Suspects,
     receipts::Receipt,
-    wire::{BatchSet, MissingBatches, Report, ReportResponse, RoutingTable},
+    wire::{Backing, BatchSet, MissingBatches, Report, ReportResponse, RoutingTable},
 };
 
 /// A leader that cannot reach most of its gang resigns, unless the attempt has had this many
@@ -103,6 +103,8 @@ pub(super) struct Leader {
     phase: LeaderPhase,
     ownerships: OwnershipTable,
     ownerships_made: u64,
+    /// Where this leader has had owners reserve their shards.
+    backings_used: BTreeSet<Backing>,
     /// The adopted ownerships, as readers were last told them.
     routes: Arc<RoutingTable>,
     /// The number of shards in `routes`.
@@ -164,6 +166,7 @@ impl Leader {
             phase: LeaderPhase::Gathering { since: now },
             ownerships: OwnershipTable::new(shard_sizes),
             ownerships_made: 0,
+            backings_used: BTreeSet::new(),
             routes: Arc::default(),
             routed_shards: 0,
             has_unrouted_shards: false,
@@ -244,6 +247,7 @@ impl Leader {
         response.owned = (inventory_round != self.round.number).then(|| RoutingTable {
             version: self.round.number,
             ownerships: self.ownerships.of_owner(node).cloned().collect(),
+            waiting: Vec::new(),
         });
         response.throughput = self.throughput_of(node);
         response.mostly_waits_for_store = self.summary.mostly_waits_for_store;

@@ -14,7 +14,6 @@ use super::{
     Leader, LeaderAction,
     assign::{OWNERS_PER_LOSS, OwnerCandidate, assign_shards},
     members::MemberState,
-    queue::BatchQueue,
 };
 use crate::{
     health::lower_median,
@@ -27,6 +26,8 @@ use crate::{
 const MAX_FEEDBACK_FAILURES: usize = 2;
 /// Shards whose feedback has not failed start again only if the owners hold less than this share.
 const MAX_DONE_AT_RESTART: f64 = 0.5;
+/// An attempt that has lost all its work with its disks is sized anew if it would take more passes than this.
+const MAX_PASSES_AFTER_DISK_FAULT: usize = 2;
 
 impl Leader {
     /// How many shards have neither an owner nor a receipt.
@@ -65,8 +66,7 @@ impl Leader {
     pub(super) fn next_pass(&mut self, now: Instant) {
         self.assign_open_shards();
         if !self.ownerships.is_empty() {
-            // Readers had no room for these shards' blocks, so nothing is gained by asking them.
-            self.queue = BatchQueue::default();
+            self.queue.begin_pass();
             return self.begin_round(now);
         }
         // If a former owner has staged a shard, its heir keeps the space until the next round (journal 2120).
@@ -78,10 +78,17 @@ impl Leader {
             return self.begin_round(now);
         }
         // Space that other attempts hold will come free, but that of a failed disk or a hung thread may not.
+        self.stall_if_space_has_failed();
+    }
+
+    /// Ends the attempt if a member has less space than it was sized for. Returns whether one has.
+    fn stall_if_space_has_failed(&mut self) -> bool {
         let reports = self.members.active().filter_map(|member| member.report.as_ref());
-        if let Some(fault) = reports.filter_map(|report| report.space_fault.clone()).min() {
-            self.end(LeaderAction::Stall(Failure::new(FailureKind::InsufficientResources, fault)));
-        }
+        let Some(fault) = reports.filter_map(|report| report.space_fault.clone()).min() else {
+            return false;
+        };
+        self.end(LeaderAction::Stall(Failure::new(FailureKind::InsufficientResources, fault)));
+        true
     }
 
     /// The members that may be given shards. Owners read only while their shards leave them time, so those
@@ -122,6 +129,14 @@ impl Leader {
         if assigned.is_empty() || assigned.len() < wanted && !begins_pass {
             return;
         }
+        // Tiles that were sized for disks which have failed take far more memory than they need to.
+        if self.backings_used.contains(&Backing::Scratch)
+            && self.receipts.is_empty()
+            && wanted > MAX_PASSES_AFTER_DISK_FAULT * assigned.len()
+            && self.stall_if_space_has_failed()
+        {
+            return;
+        }
         Event::ShardsAssigned { shards: assigned.len(), deferred: wanted - assigned.len() }.emit();
         self.offer(assigned, &peers);
         self.reset_paces(begins_pass);
@@ -135,6 +150,7 @@ impl Leader {
         }
         for (((candidate, backing), uses_feedback), shards) in by_owner {
             self.ownerships_made += 1;
+            self.backings_used.insert(backing);
             let number = self.term.wrapping_add(self.ownerships_made);
             let owner = peers[candidate].clone();
             Event::OwnerAssigned { owner: owner.address.to_string(), shards: shards.len() }.emit();

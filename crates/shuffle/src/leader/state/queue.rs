@@ -25,6 +25,8 @@ pub(super) struct BatchQueue {
     deliveries: BTreeMap<u32, Delivery>,
     /// Since when readers have asked while batches waited here, and none has got any.
     pub unclaimed_since: Option<Instant>,
+    /// The batches that have been delivered in this pass.
+    delivered: BatchSet,
 }
 
 impl BatchQueue {
@@ -56,8 +58,15 @@ impl BatchQueue {
         self.repeats.retain(|&batch| batches.contains(batch));
     }
 
+    /// Counts all batches as unread. The deliveries stay, since their readers may keep the blocks of
+    /// the shards that have waited.
+    pub fn begin_pass(&mut self) {
+        *self = Self { deliveries: std::mem::take(&mut self.deliveries), ..Self::default() };
+    }
+
+    /// Whether any batch has been delivered in this pass.
     pub fn has_deliveries(&self) -> bool {
-        !self.deliveries.is_empty()
+        !self.delivered.is_empty()
     }
 
     /// The last reader of each batch that has been delivered.
@@ -67,14 +76,15 @@ impl BatchQueue {
 
     pub fn record_delivery(&mut self, batch: u32, delivery: Delivery) {
         self.deliveries.insert(batch, delivery);
+        self.delivered.insert(batch);
     }
 
     /// Queues `batch`, unless its last delivery `may_suffice`.
     pub fn insert_unless(&mut self, batch: u32, may_suffice: impl Fn(Delivery) -> bool) {
         match self.deliveries.get(&batch) {
-            None => _ = self.first_reads.insert(batch),
             Some(&delivery) if may_suffice(delivery) || self.first_reads.contains(&batch) => {}
-            Some(_) => _ = self.repeats.insert(batch),
+            _ if self.delivered.contains(batch) => _ = self.repeats.insert(batch),
+            _ => _ = self.first_reads.insert(batch),
         }
     }
 }

@@ -120,11 +120,13 @@ impl Leader {
         let is_for_all =
             complete.is_empty() && self.routed_shards == self.ownerships.shard_sizes.len();
         let groups = self.missing.iter().filter(|group| group.batches.contains(batch));
-        let first_rounds: Option<BTreeSet<u32>> =
-            groups.map(|group| group.first_rounds.get(&batch).copied()).collect();
+        let mut first_rounds: BTreeSet<u32> = groups
+            .flat_map(|group| group.first_rounds.get(&batch).cloned().unwrap_or_else(|| [0].into()))
+            .collect();
         ReadRequest {
             batch,
-            first_round: first_rounds.and_then(|mut rounds| rounds.pop_first()).unwrap_or(0),
+            first_round: first_rounds.pop_first().unwrap_or(0),
+            cuts: first_rounds,
             complete,
             repair: self.is_repairing && !is_for_all,
             is_suspect: self.suspects.contains(reader, batch),

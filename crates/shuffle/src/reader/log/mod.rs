@@ -7,12 +7,13 @@
 //! ```
 //!
 //! The log is only a cache. Whatever it lacks or loses shows up in an inventory, and is read again.
-//! Once it runs out of room it keeps no further entries beyond their delivery.
+//! It also keeps the blocks of shards that wait for a later pass, which then needs no read (journal 4240).
 //!
-//! **Invariant.** The kept entries are the first so many. So a block is kept only if the feedback that
-//! it was written with is kept too.
+//! **Invariant.** A block is kept only if the feedback that it was written with has an entry too. If
+//! that entry's bytes are lost, the block is not sent to a later owner.
 
 mod queue;
+mod retention;
 mod store;
 
 use std::{
@@ -24,17 +25,17 @@ use std::{
 };
 
 use gridshift_events::Event;
-use gridshift_runtime::Reservation;
+use gridshift_runtime::Buffer;
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
     time::Instant,
 };
 
-pub(super) use self::queue::Parcel;
+pub(super) use self::{queue::Parcel, retention::Keeps};
 use self::{
     queue::{Queue, SendRule},
-    store::{Extent, Store},
+    store::{Extent, Store, Tier},
 };
 use super::context::ReaderContext;
 use crate::wire::{
@@ -42,15 +43,6 @@ use crate::wire::{
     frame::{Frame, HEADER_LEN, blocks_in},
 };
 
-/// Delivered blocks are not kept if a tile has at most this share of the inputs, which are then cheap
-/// to read again.
-const MAX_CHEAP_REPAIR_SHARE: f64 = 0.25;
-/// The memory for the index is reserved for so many entries at a time.
-const INDEX_STEP: usize = 256;
-/// An entry with its allocation, its place in the index and in a queue, and a segment of its own.
-const INDEX_ENTRY_BYTES: u64 = 256;
-/// The index takes at most the node's memory divided by this.
-const INDEX_MEMORY_DIVISOR: u64 = 16;
 /// [`SendRule::delay_bytes`] is the gang's links divided by this. A narrow gang sends few frames, so it
 /// need not save any.
 const LINKS_PER_DELAY_BYTE: u64 = 4;
@@ -65,6 +57,8 @@ const MAX_OWNERS_WITH_SPARE_FRAMES: usize = 32;
 pub(super) struct BlockLog {
     context: Arc<ReaderContext>,
     store: Store,
+    /// What is worth keeping in this attempt, if there is room.
+    wants: Keeps,
     index: Mutex<Index>,
     /// The numbers of the ownerships that have a queue.
     pub ownerships: watch::Sender<BTreeSet<u64>>,
@@ -94,11 +88,11 @@ pub(super) enum EntryKind {
 struct Index {
     /// The entries for later owners, oldest first.
     kept: Vec<Arc<Entry>>,
-    /// Whether `kept` has every entry so far.
-    keeps_all: bool,
-    /// So many of the first of `kept` are known to be on scratch, from where none comes back.
-    on_scratch: usize,
-    reservations: Vec<Reservation>,
+    /// For each [`Tier`], whether an entry has found no room, or could not be read back.
+    has_gaps: [bool; 3],
+    /// The store's evictions when the evicted entries were last taken out of `kept`.
+    forgotten_evictions: u64,
+    reservations: Vec<Buffer>,
     queues: BTreeMap<u64, Queue>,
     /// For each batch, how many of its entries are in queues or on their way.
     undelivered: BTreeMap<u32, u32>,
@@ -129,24 +123,19 @@ impl Entry {
 
 impl BlockLog {
     pub fn new(context: Arc<ReaderContext>) -> Self {
-        let sub_shuffle = context.sub_shuffle();
-        let repair_share =
-            sub_shuffle.inputs_of(0).count() as f64 / f64::from(sub_shuffle.inputs());
-        // The log of a lone node would be lost together with its shards.
-        let keeps_all =
-            repair_share > MAX_CHEAP_REPAIR_SHARE && context.sizing().exchange.readers > 1;
-        Self {
+        let log = Self {
             store: Store::new(&context),
+            wants: Keeps::wanted_in(&context),
             context,
-            index: Mutex::new(Index { keeps_all, ..Index::default() }),
+            index: Mutex::default(),
             ownerships: watch::Sender::default(),
             has_work: Notify::new(),
             has_advanced: Notify::new(),
+        };
+        if log.wants.all {
+            log.grow_index(&mut log.index.lock());
         }
-    }
-
-    pub fn keeps_all(&self) -> bool {
-        self.index.lock().keeps_all
+        log
     }
 
     pub fn undelivered_batches(&self) -> BTreeSet<u32> {
@@ -155,51 +144,55 @@ impl BlockLog {
 
     /// Adds `blocks`, which are laid out as in a frame, and are all of one ownership. They are queued for
     /// whichever others have their shards by now, and for that one if it `lacks` them. Returns whether
-    /// they are in the log. This blocks.
+    /// the log will deliver them to that one. This blocks.
     pub fn append(&self, kind: EntryKind, blocks: &[u8], lacks: bool) -> bool {
         let context = &*self.context;
         let headers = || blocks_in(blocks).map(|(header, _)| header);
-        let Some(ownership) = headers().next().map(|header| header.ownership) else { return true };
+        let Some(ownership) = headers().next().map(|header| header.ownership) else { return lacks };
         let shards = headers().map(|header| context.sub_shuffle().shard_of(header.tile));
-        let (first, last) =
-            shards.fold((u32::MAX, 0), |(a, b), shard| (shard.min(a), shard.max(b)));
-        if !lacks && !self.keeps_all() {
+        let mut shards: Vec<u32> = shards.collect();
+        shards.sort_unstable();
+        shards.dedup();
+        let (first, last) = (shards[0], shards[shards.len() - 1]);
+        let (tier, is_wanted) = self.classify(kind, ownership);
+        if !lacks && !is_wanted {
             return false;
         }
-        let extent = self.store.append(context, blocks);
+        let extent = self.store.append(context, tier, blocks, is_wanted);
         let index = &mut *self.index.lock();
-        let Some(extent) = extent else {
-            // Undelivered blocks need the room more.
-            index.forget_resident(2);
-            return false;
-        };
+        let is_kept = is_wanted && extent.is_some() && self.make_room(index, kind);
+        index.has_gaps[tier as usize] |= is_wanted && !is_kept;
+        let Some(extent) = extent else { return false };
+        // Blocks that may be evicted before they leave are sent directly.
+        let lacks = lacks && !extent.is_cached();
         let entry = Arc::new(Entry { kind, ownership, shards: first..=last, extent });
-        index.keeps_all = index.keeps_all && index.make_room(context);
-        if index.keeps_all {
+        if is_kept {
             index.kept.push(entry.clone());
         }
         index.queued_bytes += if lacks { entry.bytes() } else { 0 };
-        let rule = self.rule(index);
-        let Index { queues, undelivered, keeps_all, rounds, .. } = index;
+        let (rule, has_all_feedback) = (self.rule(index), self.has_all_feedback(index));
+        let Index { queues, undelivered, rounds, .. } = index;
         for (&number, queue) in queues {
             let is_due = if number == ownership {
                 lacks
             } else {
-                *keeps_all || !entry.needs_inheriting_by(number)
+                has_all_feedback || !entry.needs_inheriting_by(number)
             };
-            if is_due && queue.can_use(&entry) {
+            if is_due && queue.can_use(&entry) && queue.has_any(&shards) {
                 enqueue(queue, undelivered, &entry, *rounds);
                 if queue.is_due(rule) || kind == EntryKind::Feedback {
                     self.has_work.notify_one();
                 }
             }
         }
-        true
+        entry.extent.unpin();
+        lacks
     }
 
     /// Ends the queues of the ownerships that `table` lacks, and queues the kept entries for its new ones.
     pub fn follow(&self, table: &RoutingTable) {
         let index = &mut *self.index.lock();
+        self.forget_evicted(index);
         let mut ended = std::mem::take(&mut index.queues);
         if ended.is_empty() {
             let first = (self.context.worker.me.id.0 as usize).checked_rem(table.ownerships.len());
@@ -336,7 +329,7 @@ impl BlockLog {
         let (context, ownership, mut are_intact) = (&*self.context, &*parcel.ownership, true);
         frame.clear();
         for Entry { extent, .. } in parcel.entries.iter().map(|entry| &**entry) {
-            if extent.read(context, frame.spare(extent.len), may_block)? {
+            if self.store.read(context, extent, frame.spare(extent.len), may_block)? {
                 frame.keep_spare(extent.len, ownership.number, |tile| {
                     parcel.shards.binary_search(&context.sub_shuffle().shard_of(tile)).is_ok()
                 });
@@ -361,10 +354,7 @@ impl BlockLog {
         let given_up = queue.map(|queue| queue.end(parcel, is_intact, has_arrived));
         index.settle(&parcel.entries);
         index.settle(&given_up.unwrap_or_default());
-        if !is_intact {
-            index.keeps_all = false;
-            self.store.distrust_scratch();
-        }
+        index.has_gaps[Tier::Owned as usize] |= !is_intact;
         if index.undelivered.is_empty() && index.active_batches == 0 {
             self.context.report_state.changed.notify_one();
         }
@@ -377,14 +367,12 @@ impl BlockLog {
         self.context.budgets.memory.is_under_pressure() || self.store.holds_too_much(&self.context)
     }
 
-    /// Moves entries to scratch. If memory is still lacking, has all others delivered, and forgets them.
-    /// This blocks.
+    /// Moves entries out of borrowed memory. If that is not enough, has the undelivered ones sent, so
+    /// that they can follow. This blocks.
     pub fn reclaim_memory(&self) {
         self.store.shrink(&self.context);
         if self.context.budgets.memory.is_under_pressure() && self.store.has_full_segments() {
-            let mut index = self.index.lock();
-            index.forget_resident(1);
-            index.flushed = Some(Instant::now());
+            self.index.lock().flushed = Some(Instant::now());
             self.has_work.notify_one();
         }
     }
@@ -398,6 +386,7 @@ fn enqueue(
 ) {
     if let EntryKind::Blocks { batch, .. } = entry.kind {
         *undelivered.entry(batch).or_default() += 1;
+        entry.extent.pin();
     }
     queue.push(entry.clone(), round);
 }
@@ -407,34 +396,11 @@ impl Index {
     fn settle(&mut self, entries: &[Arc<Entry>]) {
         for entry in entries {
             let EntryKind::Blocks { batch, .. } = entry.kind else { continue };
+            entry.extent.unpin();
             match self.undelivered.get_mut(&batch) {
                 Some(count @ 2..) => *count -= 1,
                 _ => drop(self.undelivered.remove(&batch)),
             }
         }
-    }
-
-    /// Stops keeping entries, and forgets the newest of those in memory: their number divided by `divisor`.
-    fn forget_resident(&mut self, divisor: usize) {
-        self.keeps_all = false;
-        let unknown = self.kept[self.on_scratch..].iter();
-        self.on_scratch += unknown.take_while(|entry| !entry.extent.is_resident()).count();
-        let resident = self.kept.len() - self.on_scratch;
-        self.kept.truncate(self.kept.len() - resident.div_ceil(divisor));
-    }
-
-    /// Makes room for one more kept entry, if there is memory for that.
-    fn make_room(&mut self, context: &ReaderContext) -> bool {
-        let (memory, step_bytes) = (&context.budgets.memory, INDEX_STEP as u64 * INDEX_ENTRY_BYTES);
-        let steps = self.reservations.len();
-        if self.kept.len() >= steps * INDEX_STEP
-            && steps as u64 * step_bytes < memory.capacity() / INDEX_MEMORY_DIVISOR
-        {
-            // Segments give way to shards, but the index does not.
-            let free_bytes = (context.sizing().memory_left_for_shards(context.budgets.capacity))
-                .saturating_sub(context.worker.log_memory.used());
-            self.reservations.extend(memory.try_reserve(step_bytes, free_bytes));
-        }
-        self.kept.len() < self.reservations.len() * INDEX_STEP
     }
 }

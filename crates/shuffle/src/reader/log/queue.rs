@@ -100,6 +100,16 @@ impl Queue {
         has_regained
     }
 
+    /// Whether the ownership has any of `shards`, which ascend.
+    pub fn has_any(&self, shards: &[u32]) -> bool {
+        let (few, many) = if shards.len() < self.shards.len() {
+            (shards, &*self.shards)
+        } else {
+            (&*self.shards, shards)
+        };
+        few.iter().any(|shard| many.binary_search(shard).is_ok())
+    }
+
     /// Whether `entry` may have blocks that this ownership can use.
     pub fn can_use(&self, entry: &Entry) -> bool {
         let shards = &self.shards;

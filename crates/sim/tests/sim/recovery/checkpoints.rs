@@ -108,9 +108,7 @@ fn sums_that_readers_hold_are_saved_now_and_then_and_survive_a_power_cut() {
     }
 }
 
-/// A known issue: these tiles have no room for more sums than their batches will send (journal 3202).
 #[test]
-#[should_panic(expected = "the sums were not saved")]
 fn sums_beside_a_quantile_survive_a_power_cut() {
     let cut = Fault::after_reading_for(Duration::from_mins(11), FaultTarget::All, FaultKind::Kill);
     let [.., workload] = with_partial_results();
@@ -119,9 +117,8 @@ fn sums_beside_a_quantile_survive_a_power_cut() {
     assert!(has_resumed(1.25)(&report), "the sums were not saved");
 }
 
-/// A known issue: no node lives for over 30 s, and a batch takes longer (journal 3202).
+/// No node lives for over 30 s, and a batch takes longer.
 #[test]
-#[should_panic(expected = "the mean kept too little")]
 fn a_mean_ends_although_its_two_nodes_keep_being_killed_in_turn() {
     let report = run(&among_kills(in_long_batches(mean(), &[])));
     assert_eq!(report.violation, None);
@@ -239,9 +236,8 @@ fn a_gang_of_another_size_goes_on() {
     }
 }
 
-/// A known issue: the new nodes would be busier with shorter batches, and so begin again (journal 3564).
+/// Shorter batches would keep more cores busy, but the store is the limit.
 #[test]
-#[should_panic(expected = "the checkpoint was discarded")]
 fn nodes_with_far_more_cores_go_on_from_a_checkpoint() {
     let away = |target, at_s, duration_s| {
         let mut kill = fault(target, FaultKind::Kill, (FaultPhase::Leasing, 0), duration_s);
@@ -260,10 +256,8 @@ fn nodes_with_far_more_cores_go_on_from_a_checkpoint() {
     assert!(!has_discarded(&report, "other batches"), "the checkpoint was discarded");
 }
 
-/// A known issue: an owner that reads nothing saves at once, if the leader has not yet heard that the
-/// readers are leaving too. Its shards then lack their last batches (journal 3564).
+/// An owner that reads nothing may be the first that the leader hears from.
 #[test]
-#[should_panic(expected = "an owner saved before the readers had delivered")]
 fn owners_without_a_batch_await_the_readers_that_are_stopped_with_them() {
     let mut scenario = Scenario { nodes: 40, ..restarted(mean()) };
     scenario.tuning = gridshift_tuning::Tuning::default();

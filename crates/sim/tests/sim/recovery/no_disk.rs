@@ -1,6 +1,9 @@
-//! Quantiles on nodes that have room only for what pruning should leave of their tiles.
+//! Nodes without a scratch disk, whose memory holds both their shards and their logs.
 
-use super::*;
+use super::{
+    replay::{HOURS, READ_TIME, losing_an_owner},
+    *,
+};
 
 /// The nodes have no disk, and together hold less than half of the year.
 #[test]
@@ -17,9 +20,7 @@ fn owners_with_room_only_for_pruned_tiles_take_one_pass_unless_their_bounds_miss
     });
 }
 
-/// A known issue: the attempt keeps the sizes that it chose for a disk (journal 3206).
 #[test]
-#[should_panic(expected = "the full disk cost")]
 fn a_full_disk_costs_about_as_many_reads_as_no_disk() {
     let reduce = Some(Reduction::quantile([0.1, 0.5, 0.9]));
     let workload = Workload { hours: 8000, tile: (3, 3), ..Workload::of(reduce) };
@@ -42,4 +43,45 @@ fn readers_leave_out_what_the_bounds_of_a_quantile_exclude() {
     unbounded.tuning.min_inputs_for_feedback = 1_000_000;
     let all_bytes = run(&unbounded).carried_bytes;
     check(&bounded, |report| report.carried_bytes < all_bytes / 4);
+}
+
+/// Eight nodes without disks, whose shards have reserved nearly all the memory that is `spare`.
+fn without_disks(workload: Workload, spare_bytes: u64, faults: &[Fault]) -> Scenario {
+    let mut scenario = Scenario { nodes: 8, faults: faults.to_vec(), ..losing_an_owner(workload) };
+    scenario.capacity.scratch_bytes = 0;
+    scenario.with_spare_memory(spare_bytes)
+}
+
+fn has_deferred_shards(report: &RunReport) -> bool {
+    report.has(&pattern!(Engine(ShardsAssigned { deferred: 1.., .. })))
+}
+
+/// Packed values take far less than the worst case that owners must reserve.
+#[test]
+fn the_shards_of_a_second_pass_come_from_the_readers_logs() {
+    let workload = Workload { grid: (48, 72), tile: (6, 6), ..rechunk() };
+    check(&without_disks(workload, 7 * MIB, &[]), |report| {
+        has_deferred_shards(report) && report.reads as f64 <= 1.1 * HOURS as f64
+    });
+}
+
+#[test]
+fn logs_in_reserved_memory_serve_the_heirs_of_a_lost_owner() {
+    let late = Fault::after_reading_for(READ_TIME * 4 / 5, FaultTarget::Member, FaultKind::Kill);
+    let workload = Workload { grid: (48, 72), tile: (6, 6), ..p90() };
+    check(&without_disks(workload, 4 * MIB, &[late]), |report| {
+        report.reads as f64 <= 1.15 * HOURS as f64
+    });
+}
+
+/// The logs cannot hold all that is sent, and lose blocks and bounds that are still needed.
+#[test]
+fn evicted_blocks_are_read_again() {
+    let late = Fault::after_reading_for(READ_TIME * 4 / 5, FaultTarget::Member, FaultKind::Kill);
+    for workload in [p90(), rechunk()] {
+        let workload = Workload { grid: (72, 96), tile: (6, 6), ..workload };
+        check(&without_disks(workload, 2 * MIB, &[late]), |report| {
+            never_fails(report) && report.reads as f64 > 1.3 * HOURS as f64
+        });
+    }
 }

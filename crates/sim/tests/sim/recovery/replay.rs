@@ -48,9 +48,11 @@ fn damaged_or_unwritten_blocks_are_read_again() {
         // With more memory, no log would use its disk.
         let mut scenario = losing_an_owner(rechunk()).with_spare_memory(0);
         scenario.faults.push(Fault::after_reading_for(READ_TIME / 4, FaultTarget::All, kind));
-        // A full disk lacks blocks. On the others, readers find that they cannot read some back.
+        // Memory stands in for a full disk. On the others, readers find that they cannot read some back.
         let has_struck = |report: &RunReport| match kind {
-            FaultKind::FillDisk => !is_cheap(report),
+            FaultKind::FillDisk => {
+                report.has(&pattern!(Engine(ScratchQuarantined { .. }))) && is_cheap(report)
+            }
             _ => report.has(&pattern!(Engine(BlocksReplayed { is_complete: false, .. }))),
         };
         check(&scenario, |report| never_fails(report) && has_struck(report));
@@ -107,5 +109,19 @@ fn readers_that_wait_for_the_first_bounds_go_on_after_a_loss() {
         let has_waited = report.log.contains("waited for the first feedback has_come=true");
         let holds = report.violation.is_none() && never_fails(&report) && report.reads < 660;
         assert_run(0, &scenario, &report, has_waited && holds);
+    }
+}
+
+/// After 35 s the coordinator would take the silent owners off the job, unless they are most of the gang.
+#[test]
+fn owners_keep_their_finished_shards_while_dest_is_away() {
+    let outage = fault(FaultTarget::All, FaultKind::DestGone, (FaultPhase::Staging, 0), 25);
+    for workload in [p90(), Workload { grid: (9, 16), tile: (9, 8), ..rechunk() }] {
+        let mut scenario = Scenario { faults: vec![outage], ..losing_an_owner(workload) };
+        scenario.tuning.min_streamed_chunk_bytes = MIB;
+        check(&scenario, |report| {
+            !report.has(&pattern!(Engine(ShardLost { .. })))
+                && report.reads as f64 <= 1.02 * HOURS as f64
+        });
     }
 }
