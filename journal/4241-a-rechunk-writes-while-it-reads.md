@@ -13,7 +13,14 @@ The bytes on each link in each second showed two different causes.
 
 An attempt that only writes now also counts as half a load, so that the next but one is ready in time where writing is slower than reading. The runs above lack that change, and the benchmark writes faster than it reads, so its gain is only calculated.
 
-TABLE
+**That first gain on 1 GiB was luck.** Three alternating pairs gave 34.3, 34.1 and 35.5 s before, and 33.9, 38.0 and 29.2 s after. In the slow runs that I traced, both years still ended together. I infer that the second year had sent all its requests before the first counted as reading. So a task that writes much now counts as reading for a moment before it gets its routes.
+
+| With all changes, one run each | Time | Over the reading | Before |
+|---|---|---|---|
+| 128 MiB | 26.6 s | 1.38 | 2.05 |
+| 1 GiB | 28.5 s | 1.48 | 1.78, 1.77, 1.85 |
+
+One run does not show that the race is gone.
 
 **Not built.** The review proposed to release the reader's memory once reading ends. A lost owner needs it back, and the next year, which has it by then, waits at the gate for this one. Sharing the reader's memory between a job's attempts deadlocks in the same way.
 
