@@ -16,7 +16,8 @@ use crate::{JobId, attempts::RunningAttempt, state::ClusterState};
 /// members have, or it would hold up both this gang and its other one (journal 110).
 pub(crate) fn refill(state: &mut ClusterState, id: AttemptId) {
     let Some(running) = state.attempts.get(id) else { return };
-    let (width, desired) = (running.gang.len(), running.desired_width as usize);
+    let width = running.gang.len();
+    let desired = running.desired_width.max(running.progress.owners_wanted) as usize;
     if running.is_copy() || width >= desired.min(state.members.len()) {
         return;
     }

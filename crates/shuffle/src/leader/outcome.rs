@@ -44,6 +44,9 @@ pub struct Progress {
     pub core_s: Breakdown,
     /// Whether most members mostly wait for the input's store, and so leave their cores idle.
     pub is_store_bound: bool,
+    /// How many members would hold all shards at once, if failed feedback has made them too large for
+    /// the gang. Otherwise 0.
+    pub owners_wanted: u32,
     /// Whether the gang has finished, and only the leader is still at work.
     pub is_committing: bool,
     /// A straggler that held all the others up, and has lost its shards.

@@ -103,6 +103,8 @@ pub(super) struct Leader {
     phase: LeaderPhase,
     ownerships: OwnershipTable,
     ownerships_made: u64,
+    /// See [`Progress::owners_wanted`].
+    owners_wanted: u32,
     /// Where this leader has had owners reserve their shards.
     backings_used: BTreeSet<Backing>,
     /// The adopted ownerships, as readers were last told them.
@@ -166,6 +168,7 @@ impl Leader {
             phase: LeaderPhase::Gathering { since: now },
             ownerships: OwnershipTable::new(shard_sizes),
             ownerships_made: 0,
+            owners_wanted: 0,
             backings_used: BTreeSet::new(),
             routes: Arc::default(),
             routed_shards: 0,
@@ -411,6 +414,7 @@ impl Leader {
             core_s: Breakdown::of_gang(self.core_s.values().copied()),
             is_store_bound: self.members.majority(|report| Some(report.store_use.is_store_bound))
                 == Some(true),
+            owners_wanted: self.owners_wanted,
             is_committing: matches!(self.phase, LeaderPhase::Ended),
             slow: self.straggler,
         }

@@ -137,6 +137,10 @@ impl Leader {
         {
             return;
         }
+        // The gang was chosen for filtered blocks, and unfiltered ones take several times the room.
+        let is_outgrown = assigned.len() < wanted && !self.feedback_failed.is_empty();
+        let owners = (peers.len() * wanted).div_ceil(assigned.len()).min(wanted);
+        self.owners_wanted = if is_outgrown { owners as u32 } else { 0 };
         Event::ShardsAssigned { shards: assigned.len(), deferred: wanted - assigned.len() }.emit();
         self.offer(assigned, &peers);
         self.reset_paces(begins_pass);

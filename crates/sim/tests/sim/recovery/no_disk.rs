@@ -61,7 +61,7 @@ fn has_deferred_shards(report: &RunReport) -> bool {
 fn the_shards_of_a_second_pass_come_from_the_readers_logs() {
     let workload = Workload { grid: (48, 72), tile: (6, 6), ..rechunk() };
     check(&without_disks(workload, 7 * MIB, &[]), |report| {
-        has_deferred_shards(report) && report.reads as f64 <= 1.1 * HOURS as f64
+        has_deferred_shards(report) && report.reads as f64 <= 1.05 * HOURS as f64
     });
 }
 
@@ -84,4 +84,17 @@ fn evicted_blocks_are_read_again() {
             never_fails(report) && report.reads as f64 > 1.3 * HOURS as f64
         });
     }
+}
+
+/// Two owners hold the pruned tiles, and would need several passes for the unfiltered ones.
+#[test]
+fn idle_nodes_join_a_gang_whose_bounds_have_missed() {
+    let workload = shaped(quantile(0.5), 8760, (24, 36), (6, 6), ValuePattern::LateFall);
+    let join = |skip| fault(FaultTarget::All, FaultKind::Join, (FaultPhase::Reading, skip), 1);
+    let faults = [0, 20, 40].map(join).to_vec();
+    let mut scenario = Scenario { nodes: 2, faults, ..Scenario::in_short_batches(workload) };
+    (scenario.capacity.scratch_bytes, scenario.tuning.member_input_bytes) = (0, 1 << 30);
+    check(&scenario.with_spare_memory(5 * MIB), |report| {
+        has_deferred_shards(report) && report.reads < 8760 * 31 / 10 && never_fails(report)
+    });
 }

@@ -115,8 +115,9 @@ fn readers_that_wait_for_the_first_bounds_go_on_after_a_loss() {
 /// After 35 s the coordinator would take the silent owners off the job, unless they are most of the gang.
 #[test]
 fn owners_keep_their_finished_shards_while_dest_is_away() {
-    let outage = fault(FaultTarget::All, FaultKind::DestGone, (FaultPhase::Staging, 0), 25);
-    for workload in [p90(), Workload { grid: (9, 16), tile: (9, 8), ..rechunk() }] {
+    let two_shards = Workload { grid: (9, 16), tile: (9, 8), ..rechunk() };
+    for (workload, away_s) in [(p90(), 70), (two_shards, 33)] {
+        let outage = fault(FaultTarget::All, FaultKind::DestGone, (FaultPhase::Staging, 0), away_s);
         let mut scenario = Scenario { faults: vec![outage], ..losing_an_owner(workload) };
         scenario.tuning.min_streamed_chunk_bytes = MIB;
         check(&scenario, |report| {
