@@ -58,3 +58,20 @@ def test_an_update_of_a_copy_reads_only_its_last_year(cluster, tmp_path):
     copy = xr.open_zarr(dest)["t2m"]
     assert copy.encoding["chunks"] == (365, 53, 54)
     np.testing.assert_array_equal(copy, data["t2m"])
+
+
+@pytest.mark.parametrize(("length", "first", "added"), [(8760, 72, 168), ("all", 1035, 46)])
+def test_the_auto_lengths_of_an_updated_copy_stay_as_its_archive_grows(
+    cluster, tmp_path, length, first, added
+):
+    """Other chunks of the same size would mislead an earlier reader, and so be refused."""
+    data = weather(first + added, (121, 122), "2010-01-01")
+    archive, dest = GrowingArchive(data, tmp_path / "in", first, 24), tmp_path / "series"
+    request = (f"--chunks=time={length},lat=auto,lon=auto", "--update")
+    cluster.run(archive.path, dest, *request)
+    before = xr.open_zarr(dest)["t2m"].encoding["chunks"]
+    archive.append(added)
+    cluster.run(archive.path, dest, *request)
+    copy = xr.open_zarr(dest)["t2m"]
+    assert copy.encoding["chunks"] == (first + added, *before[1:])
+    np.testing.assert_array_equal(copy, data["t2m"])

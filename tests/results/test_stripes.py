@@ -15,6 +15,7 @@ import zarr
 import gridshift
 import support
 from support import Cluster, chunk_hashes
+from support.data.records import forge
 
 ROWS, COLUMNS, STORED_COLUMNS = 70, 40, 1 << 17
 # Each has two stripes or more, and inputs of one or several runs of stored elements.
@@ -125,6 +126,46 @@ def test_an_update_reads_only_the_stripes_of_years_that_have_changed(cluster, tm
     cluster.run(source, tmp_path / "fresh", *YEARLY_MAX)
     assert chunk_hashes(dest) == chunk_hashes(tmp_path / "fresh")
     np.testing.assert_array_equal(xr.open_zarr(dest)["x"], data["x"].resample(time="YS").max())
+
+
+def test_a_result_without_stripes_or_counts_is_updated_unless_its_input_has_lost_values(
+    cluster, tmp_path
+):
+    source, dest = write(weather(24)[["x"]].isel(level=[0]), tmp_path / "in"), tmp_path / "out"
+
+    def update(rows: int):
+        filled = gridshift.source(source)["x"].chunk(lat=rows, lon=20).fillna(0)
+        sums = filled.resample(time="YS").sum()
+        assert (sums.plan().sub_shuffles > 2) == (rows > 0)
+        sums.to_zarr(dest, mode="update", cluster=cluster.location)
+
+    def write_as_0_8_0_did():
+        update(rows=-1)
+        for manifest in dest.glob("__gridshift/*/slots/*"):
+            forge(manifest, stored=None)
+
+    write_as_0_8_0_did()
+    update(rows=6)
+
+    dest = tmp_path / "other"
+    write_as_0_8_0_did()
+    zarr.open_array(source / "x", mode="r+")[15, 0, 69] = np.nan
+    with pytest.raises(gridshift.GridshiftError, match=r"lacks .* values for 2020"):
+        update(rows=6)
+
+
+@pytest.mark.xfail(
+    reason="stripes turn shards of 2 x 3 chunks into 3 x 2, which an earlier reader would misread",
+    raises=AssertionError,
+)
+def test_a_result_is_updated_when_its_year_is_first_cut_into_stripes(cluster, tmp_path):
+    data, dest = weather(12)[["x"]].isel(level=[0]), tmp_path / "out"
+    source = write(data.isel(time=slice(2)), tmp_path / "in.zarr")
+    reductions = [f"--reduce={name}" for name in ("max", "min", "mean", "sum", "var")]
+    request = ("--by=year", *reductions, "--chunks=lat=2,lon=1", "--update")
+    cluster.run(source, dest, *request)
+    data.isel(time=slice(2, 12)).to_zarr(source, append_dim="time")
+    cluster.run(source, dest, *request)
 
 
 def test_an_absent_chunk_is_named_or_filled_in_every_stripe(cluster, tmp_path):

@@ -163,6 +163,23 @@ def test_no_cached_result_is_served_whose_chunks_its_bucket_now_denies(
     assert outcome["failure"]["kind"] == "access_denied"
 
 
+def test_precomputing_the_missing_chunks_does_not_vouch_for_the_cached_ones(
+    new_cluster, s3, tmp_path
+):
+    archive = write(weather(365, (12, 16)), tmp_path / "in", {"time": 30, "lat": 6})
+    s3.upload(archive, source := f"{s3.bucket()}/in")
+    yearly = ("--var=t2m", "--by=year")
+    with denying(s3, denied := []) as env:
+        cluster = new_cluster(1, "--cache=1GiB", env=env)
+        gridshift("precompute", cluster.location, source, *yearly, env=env)
+        half = cluster.run(source, tmp_path / "half", *yearly, "--reduce=max", "--isel=lat=0:6")
+        assert half["sub_shuffles_precomputed"] == 1
+        denied.append(b"/in/t2m/c/3/0/")
+        both_halves = (*yearly, "--reduce=max", "--chunks=lat=all")
+        outcome = cluster.run(source, tmp_path / "all", *both_halves, status=1)
+    assert outcome["failure"]["kind"] == "access_denied"
+
+
 def test_nodes_list_only_so_much_of_what_a_user_has_put_in_dest(new_cluster, s3, tmp_path):
     shared, bucket, pages = MultiUserCluster(new_cluster(0), tmp_path), s3.bucket(), []
     gridshift("allow", shared.folder, "--user=ada", f"--write={bucket}")

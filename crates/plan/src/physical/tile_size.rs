@@ -6,7 +6,11 @@ use gridshift_grid::{
 };
 
 use super::tiling::{AxisRequest, Groups, PeriodLayout, Tiling};
-use crate::{bound::graph::check_count, sub_shuffle::AxisGroups};
+use crate::{
+    bound::graph::{AxisRole, check_count},
+    options::ChunkSize,
+    sub_shuffle::AxisGroups,
+};
 
 /// The most input in a tile whose size the planner chooses. A year of 75 x 75 hourly float32
 /// values, 197 MB, fits.
@@ -164,9 +168,19 @@ fn fit_auto_axes(requests: &[AxisRequest], tilings: &mut [Tiling], rules: &TileR
     let (auto, fixed): (Vec<_>, Vec<_>) =
         (0..requests.len()).partition(|&axis| requests[axis].is_auto && requests[axis].is_free());
     if requests.iter().any(|request| request.is_asked) {
-        let lengths = fixed.iter().map(|&axis| tilings[axis].tiles.longest());
+        let lengths = fixed.iter().map(|&axis| settled_length(&requests[axis], &tilings[axis]));
         let cells = AUTO_CHUNK_BYTES / product(lengths.chain([rules.element_bytes]));
         share_cells(&auto, tilings, cells.max(1), AxisChunks::extent);
+    }
+}
+
+/// The length of a tile, or one that appends seldom change if the result is to be updated. Otherwise each
+/// update could get other chunks of the same size, and be refused since an earlier reader would misread them.
+fn settled_length(request: &AxisRequest, tiling: &Tiling) -> u64 {
+    match request.size {
+        _ if !(request.is_for_updates && request.has_dates) => tiling.tiles.longest(),
+        Some(ChunkSize::Length(asked)) if request.role == AxisRole::Kept => asked,
+        _ => tiling.tiles.longest().next_power_of_two(),
     }
 }
 

@@ -447,7 +447,11 @@ impl DispatchRound<'_> {
     ) {
         let (id, unconfirmed) = (attempt.id, self.unconfirmed_inputs(next, &attempt.task));
         attempt.is_access_confirmed = self.is_access_confirmed(next);
-        let asks_for_all_inputs = attempt.reuse != Reuse::Found && attempt.resumed_order.is_none();
+        // An attempt that precomputes only the missing cells may read only some of the chunks.
+        let inputs = || self.job(next).plan().physical.sub_shuffle(next.index).inputs();
+        let asks_for_all_inputs = attempt.reuse != Reuse::Found
+            && attempt.resumed_order.is_none()
+            && (attempt.reuse.needs_no_gang() || attempt.task.sub_shuffle.inputs() == inputs());
         let lookups = SharedLookups::of(self.job(next), &attempt.task);
         let ClusterState { coordinator, members, attempts, .. } = self.state;
         let leader = attempts.best_leader(gang, *coordinator).and_then(|node| members.peer(node));

@@ -46,6 +46,11 @@ impl Overlap {
             && old.counts.planned == self.sub_shuffle.elements()
     }
 
+    /// Whether this sub-shuffle's label is that of `old`, followed by its rows or levels.
+    fn is_stripe_of(&self, old: &InputCounts) -> bool {
+        self.sub_shuffle.label.strip_prefix(&old.label).is_some_and(|rest| rest.starts_with(' '))
+    }
+
     /// Whether `old` has this sub-shuffle's label, and as many elements as its shared steps.
     fn resembles(&self, old: &InputCounts) -> bool {
         old.label == self.sub_shuffle.label
@@ -106,7 +111,8 @@ fn with_lags(stage: &Stage, span: [f64; 3]) -> impl Iterator<Item = ([f64; 3], u
 }
 
 /// Takes the sub-shuffles from `old` that have read the elements of the `new` ones of one `stage`. Two match if
-/// they have the same label and size. The other new ones together match consecutive old ones of the same size.
+/// they have the same label and size, and so do an old one and its stripes. The other new ones together match
+/// consecutive old ones of the same size.
 fn take_matches(stage: usize, old: &mut Vec<InputCounts>, new: Vec<Overlap>) -> Vec<Match> {
     let (mut matches, mut others) = (Vec::new(), Vec::new());
     for own in new {
@@ -118,6 +124,16 @@ fn take_matches(stage: usize, old: &mut Vec<InputCounts>, new: Vec<Overlap>) -> 
                 is_exact: true,
             }),
             None => others.push(own),
+        }
+    }
+    for whole in std::mem::take(old) {
+        let stripes = others.iter().filter(|own| own.is_stripe_of(&whole));
+        let elements = total(stripes.map(|own| own.shared.elements()));
+        if elements > 0 && elements == elements_of(&whole) {
+            let new = others.extract_if(.., |own| own.is_stripe_of(&whole)).collect();
+            matches.push(Match { stage, old: vec![whole], new, is_exact: true });
+        } else {
+            old.push(whole);
         }
     }
     let (wanted, mut start, mut sum) =

@@ -211,9 +211,23 @@ impl InputComparison<'_> {
         Ok(self.recount(last, &period, &grown).await?.stored_missing)
     }
 
-    /// Whether the match is of one sub-shuffle, whose input chunks are still those that the result has read.
+    /// Whether the match is of one sub-shuffle or its stripes, whose input chunks are still those that the result
+    /// has read.
     async fn has_same_inputs(&self) -> Result<bool, Failure> {
-        let [own] = &self.found.new[..] else { return Ok(false) };
+        let Match { old, new, .. } = self.found;
+        if old.len() > 1 && new.len() > 1 {
+            return Ok(false);
+        }
+        for own in new {
+            if !self.has_inputs_of_result(own).await? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Whether the input chunks of `own` are those that one of the result's sub-shuffles in the match has read.
+    async fn has_inputs_of_result(&self, own: &Overlap) -> Result<bool, Failure> {
         let (now, turn) = (self.manifest(own), AtomicUsize::default());
         for old in &self.found.old {
             let then =
