@@ -144,6 +144,13 @@ impl MemberState {
         (batches > 0.0 && !time.is_zero()).then(|| batches / time.as_secs_f64())
     }
 
+    /// The bytes a second that each of its cores has read, while it has had batches.
+    pub fn bytes_per_core_s(&self) -> Option<f64> {
+        let report = self.report.as_ref()?;
+        let core_s = f64::from(report.threads) * self.reads.1.as_secs_f64();
+        (core_s > 0.0).then(|| report.costs.bytes_read as f64 / core_s)
+    }
+
     /// The round since which it follows the routing table of this `version`, if it does.
     pub fn follows_since(&self, version: u64) -> Option<u64> {
         (self.report.as_ref()?.routes_version == version).then_some(self.routes_round)
@@ -232,7 +239,7 @@ impl Members {
         self.all.iter_mut()
     }
 
-    pub fn active(&self) -> impl Iterator<Item = &MemberState> {
+    pub fn active(&self) -> impl Iterator<Item = &MemberState> + Clone {
         self.all.iter().filter(|member| member.is_active())
     }
 

@@ -201,9 +201,11 @@ impl Leader {
         };
         let (min_delay, report_interval) = (self.timeouts.peer(), self.timeouts.report_interval());
         let idle = self.members.active().filter(|member| member.batches_being_read() == 0);
-        let idle_rates = idle.filter_map(MemberState::read_rate).map(f64::to_bits);
-        // The bits of positive floats sort as the floats do.
-        let idle_rate = f64::from_bits(lower_median(idle_rates));
+        let idle_rate = median_rate(idle.clone().filter_map(MemberState::read_rate));
+        // What is left of batches that were cut differs in length, so only bytes show who is slow (journal 4321).
+        let are_cut = self.missing.iter().any(|group| !group.first_rounds.is_empty());
+        let idle_speed =
+            are_cut.then(|| median_rate(idle.filter_map(MemberState::bytes_per_core_s)));
         for member in self.members.all_mut() {
             // While most readers still deliver, a second one would wait for the same owners (journal 2121).
             let awaits_owners = member
@@ -211,7 +213,11 @@ impl Leader {
                 .as_ref()
                 .is_some_and(|report| report.waiting_for == Some(Wait::Network));
             let is_reading = member.batches_being_read() > 0 && !awaits_owners;
-            if member.in_hand.is_empty() {
+            let speeds = member.bytes_per_core_s().zip(idle_speed);
+            let keeps_pace = is_reading
+                && member.is_fetching()
+                && speeds.is_some_and(|(speed, idle_speed)| FAR_SLOWER * speed > idle_speed);
+            if member.in_hand.is_empty() || keeps_pace {
                 member.read_delay = Delay::default();
             } else if have_most_delivered || have_most_read && is_reading {
                 // So it would for an owner that is busy, however idle the others are (journal 3203).
@@ -250,6 +256,11 @@ fn has_slow_link(member: &MemberState, idle_rate: f64, report_interval: Duration
         FAR_SLOWER * rate < idle_rate
             && batches / rate > batches / idle_rate + report_interval.as_secs_f64()
     })
+}
+
+fn median_rate(rates: impl Iterator<Item = f64>) -> f64 {
+    // The bits of positive floats sort as the floats do.
+    f64::from_bits(lower_median(rates.map(f64::to_bits)))
 }
 
 fn cores(member: &MemberState) -> Option<u32> {

@@ -108,6 +108,14 @@ fn sums_that_readers_hold_are_saved_now_and_then_and_survive_a_power_cut() {
     }
 }
 
+/// Until the power cut, some nodes get further in each batch than others. Both tries need 4,300 reads.
+#[test]
+fn a_node_that_gets_the_longest_rests_of_cut_batches_is_no_straggler() {
+    let cut = Fault::after_reading_for(Duration::from_mins(11), FaultTarget::All, FaultKind::Kill);
+    let scenario = reading_in_long_batches(20 * READ_TIME, mean(), &[cut]);
+    check(&lasting(1500, scenario), has_resumed(1.1));
+}
+
 #[test]
 fn sums_beside_a_quantile_survive_a_power_cut() {
     let cut = Fault::after_reading_for(Duration::from_mins(11), FaultTarget::All, FaultKind::Kill);
