@@ -83,16 +83,25 @@ fn check_when(
 }
 
 fn checked_runs(scenario: &Scenario, holds: impl Fn(&RunReport) -> bool) -> Vec<RunReport> {
-    let runs = (0..6).into_par_iter().map(|seed| run(&Scenario { seed, ..scenario.clone() }));
+    checked_runs_of(0..6, scenario, holds)
+}
+
+fn checked_runs_of(
+    seeds: std::ops::Range<u64>,
+    scenario: &Scenario,
+    holds: impl Fn(&RunReport) -> bool,
+) -> Vec<RunReport> {
+    let runs =
+        seeds.clone().into_par_iter().map(|seed| run(&Scenario { seed, ..scenario.clone() }));
     let runs: Vec<_> = runs.collect();
     // A broken promise is reported before a missed limit, whichever seed has it.
-    let mut by_severity: Vec<_> = runs.iter().enumerate().collect();
+    let mut by_severity: Vec<_> = seeds.zip(&runs).collect();
     by_severity.sort_by_key(|(_, report)| report.violation.is_none());
     for (seed, report) in by_severity {
         let all_injected = report.count(&pattern!(FaultInjected { .. }))
             == scenario.faults.len() + scenario.sequential_faults.len();
         assert_run(
-            seed as u64,
+            seed,
             scenario,
             report,
             all_injected && report.violation.is_none() && holds(report),

@@ -73,9 +73,13 @@ fn an_input_that_kills_leaders_and_coordinators_by_turns_fails_the_job() {
             report.has(&pattern!(Engine(RetryCharged { cause: RetryCause::CoordinatorLost, .. })))
                 && report.has(&pattern!(Engine(RetryCharged { cause: RetryCause::LeaderLost, .. })))
         };
-        check_when(&scenario, killed_both, |report| {
-            report.times_s(&pattern!(UserTold(Failed)))[0] < 300.0
+        let fails_in_time =
+            |report: &RunReport| report.times_s(&pattern!(UserTold(Failed)))[0] < 300.0;
+        // As few as one run in 25 kills both, so runs are added until one has. Every run must pass.
+        let has_occurred = (0..300).step_by(6).any(|first| {
+            checked_runs_of(first..first + 6, &scenario, fails_in_time).iter().any(killed_both)
         });
+        assert!(has_occurred, "it never occurred in {scenario:?}");
     }
 }
 

@@ -438,11 +438,14 @@ fn slow_reads_on_sixteen_nodes_outlive_thirty_coordinators() {
     });
 }
 
-/// On so many nodes, most kills spare the ten readers.
+/// On so many nodes, most kills spare the ten readers. Thirty kills take about two minutes, and six more
+/// follow so that they are sure to outlast that.
 #[test]
 fn a_job_whose_every_read_takes_minutes_outlives_thirty_coordinators() {
     [48, 56, 64].into_par_iter().for_each(|nodes| {
-        let report = lose_thirty_coordinators(nodes, 8, 200_000);
+        let mut scenario = thirty_kills(0, nodes, 8, 200_000);
+        scenario.sequential_faults.extend_from_within(..6);
+        let report = run_with_thirty_kills(&scenario);
         assert!(report.times_s(&pattern!(FaultInjected { .. })).last() > Some(&120.0));
         assert!(
             !report.has(&job_error("no net progress")),
