@@ -1,7 +1,10 @@
 //! The HTTP client under `object_store`. It sees each response before `object_store` retries it.
 
 use std::{
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, SystemTime},
 };
 
@@ -47,6 +50,8 @@ pub(super) struct HedgingClient {
     inner: HttpClient,
     traffic: Arc<BucketTraffic>,
     refusals: Mutex<Refusals>,
+    /// Whether the store has been seen to give the same bytes [another `ETag`](has_random_e_tag) each time.
+    has_random_e_tags: AtomicBool,
 }
 
 #[derive(Debug, Default)]
@@ -60,7 +65,7 @@ struct Refusals {
 
 impl HedgingClient {
     pub fn new(inner: HttpClient, traffic: Arc<BucketTraffic>) -> Self {
-        Self { inner, traffic, refusals: Mutex::default() }
+        Self { inner, traffic, refusals: Mutex::default(), has_random_e_tags: false.into() }
     }
 
     async fn read(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
@@ -126,11 +131,15 @@ impl HttpService for HedgingClient {
             return self.read(request).await;
         }
         let (is_put, bytes) = (request.method() == Method::PUT, request.body().content_length());
-        // A second copy of a part has the same bytes, and has no effect once its upload has ended.
+        // A second copy of a part has the same bytes, and has no effect once its upload has ended. But one that
+        // changes the part's `ETag` would fail the whole upload.
         let query = request.uri().query().unwrap_or_default();
         let is_part = is_put && bytes > 0 && query.contains("partNumber=");
-        if !is_part && MAY_REPEAT.try_get().ok() != Some(true) {
-            return self.inner.execute(request).await;
+        let is_harmless_part = is_part && !self.has_random_e_tags.load(Relaxed);
+        if !is_harmless_part && MAY_REPEAT.try_get().ok() != Some(true) {
+            let reply = self.inner.execute(request).await?;
+            self.has_random_e_tags.fetch_or(has_random_e_tag(&reply), Relaxed);
+            return Ok(reply);
         }
         // A copy may be refused just because the other one has arrived first.
         let is_applied = |reply: &Result<HttpResponse, HttpError>| {
@@ -140,6 +149,14 @@ impl HttpService for HedgingClient {
         let send = || self.inner.execute(request.clone());
         self.traffic.hedging.race(step, bytes as u64, send, is_applied).await
     }
+}
+
+/// Whether `reply`, such as that to the start of an upload, says that S3 encrypts the object by KMS or by a
+/// customer's key. Its `ETag`s are then no checksums. <https://docs.aws.amazon.com/AmazonS3/latest/API/API_Object.html>
+fn has_random_e_tag(reply: &HttpResponse) -> bool {
+    let headers = reply.headers();
+    headers.get("x-amz-server-side-encryption").is_some_and(|method| method != "AES256")
+        || headers.contains_key("x-amz-server-side-encryption-customer-algorithm")
 }
 
 /// The time that `reply` asks to wait, if that is any. <https://www.rfc-editor.org/rfc/rfc9110#name-retry-after>
@@ -158,7 +175,7 @@ fn is_slow_down(status: StatusCode) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+    use std::sync::atomic::AtomicU32;
 
     use futures::future::join_all;
     use object_store::client::{HttpRequestBody, HttpResponseBody};
@@ -260,5 +277,33 @@ mod tests {
         };
         assert!(is_repeated("/key", true).await && !is_repeated("/key", false).await);
         assert!(is_repeated("/key?partNumber=1&uploadId=7", false).await);
+    }
+
+    /// Names this method of encryption in each answer, and never answers its first part.
+    #[derive(Debug)]
+    struct Encrypting(&'static str, LosesFirst);
+
+    #[async_trait]
+    impl HttpService for Encrypting {
+        async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+            if request.method() == Method::PUT {
+                self.1.call(request).await?;
+            }
+            let reply = http::Response::builder().header("x-amz-server-side-encryption", self.0);
+            Ok(reply.body(Vec::new().into()).unwrap())
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn no_part_is_repeated_where_each_copy_gets_another_e_tag() {
+        for (method, is_repeated) in [("AES256", true), ("aws:kms", false)] {
+            let store = HttpClient::new(Encrypting(method, LosesFirst(0.into())));
+            let client = HedgingClient::new(store, Arc::default());
+            let begin = http::Request::post("/key?uploads").body(HttpRequestBody::empty());
+            client.call(begin.unwrap()).await.unwrap();
+            let part = http::Request::put("/key?partNumber=1&uploadId=7").body(vec![7].into());
+            let put = tokio::time::timeout(Duration::from_mins(1), client.call(part.unwrap()));
+            assert_eq!(put.await.is_ok(), is_repeated, "{method}");
+        }
     }
 }

@@ -169,11 +169,20 @@ where
     let copy = || {
         let (beginning, (answer, answered)) = (begin(), oneshot::channel());
         tokio::spawn(async move {
-            if let Err(Ok(unwanted)) = answer.send(beginning.await) {
+            // The caller may leave after the answer has been sent, so this waits to see whether it is taken.
+            let outcome = Arc::new(Mutex::new(Some(beginning.await)));
+            let (offer, offer_ended) = oneshot::channel::<()>();
+            answer.send((outcome.clone(), offer)).ok();
+            offer_ended.await.ok();
+            let untaken = outcome.lock().take();
+            if let Some(Ok(unwanted)) = untaken {
                 abort(unwanted).await.ok();
             }
         });
-        async { answered.await.unwrap_or_else(|ended| Err(failed(ended))) }
+        async {
+            let (outcome, _offer) = answered.await.map_err(failed)?;
+            outcome.lock().take().expect("it stays until the offer has ended")
+        }
     };
     traffic.hedging.race(Step::BeginUpload, 0, copy, Result::is_ok).await
 }
@@ -205,7 +214,7 @@ impl ObjectStore for WindowedStore {
     async fn put_opts(&self, key: &Path, data: PutPayload, how: PutOptions) -> Result<PutResult> {
         let may_repeat = match how.mode {
             PutMode::Create => late_copies::is_of_claim(key),
-            PutMode::Overwrite => late_copies::is_single_use(key),
+            PutMode::Overwrite => late_copies::is_staged(key),
             PutMode::Update(_) => false,
         };
         let (bytes, put) = (data.content_length(), self.inner.put_opts(key, data, how));
@@ -236,7 +245,7 @@ impl ObjectStore for WindowedStore {
     ) -> BoxStream<'static, Result<Path>> {
         let store = self.inner.clone();
         let delete = move |batch: Vec<Result<Path>>| {
-            let may_repeat = batch.iter().flatten().all(late_copies::is_single_use);
+            let may_repeat = batch.iter().flatten().all(late_copies::is_deleted_for_good);
             let outcomes = store.delete_stream(stream::iter(batch).boxed());
             hedging_writes(may_repeat, outcomes.collect::<Vec<_>>())
         };
@@ -324,6 +333,29 @@ mod tests {
                 (100, Duration::from_secs(100 * seconds_alone))
             );
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn of_the_uploads_that_open_at_the_same_moment_all_but_one_are_aborted() {
+        let (opened_at, open) = (Instant::now() + Duration::from_secs(9), Arc::new(Mutex::new(0)));
+        let copies = Mutex::new(0);
+        let begin = || {
+            *copies.lock() += 1;
+            *open.lock() += 1;
+            let open = open.clone();
+            async move {
+                tokio::time::sleep_until(opened_at).await;
+                Ok(open)
+            }
+        };
+        let abort = |open: Arc<Mutex<u32>>| async move {
+            *open.lock() -= 1;
+            Ok(())
+        };
+        begin_upload(&BucketTraffic::default(), begin, abort).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        assert!(*copies.lock() > 1);
+        assert_eq!(*open.lock(), 1);
     }
 
     #[tokio::test(start_paused = true)]
