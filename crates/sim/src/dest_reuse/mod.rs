@@ -218,6 +218,8 @@ fn reuse_dest_in(kind: StoreKind, seed: u64) -> DestReuseReport {
 struct Folder {
     store: LateStore,
     location: Location,
+    /// Whether the actors remember that the server has passed its probe.
+    trusts_completions: bool,
 }
 
 impl Folder {
@@ -227,7 +229,9 @@ impl Folder {
         let runtime = runtime.enable_time().start_paused(true).build().expect("a runtime");
         runtime.block_on(async {
             let location = "s3://bucket".parse().expect("a URL");
-            let folder = Self { store: LateStore::new(seed, kind), location };
+            // The lowest bits of a seed choose the kind of store.
+            let trusts_completions = seed.count_ones() % 2 == 1;
+            let folder = Self { store: LateStore::new(seed, kind), location, trusts_completions };
             actors(&folder).await;
             folder.store.checker().report.clone()
         })
@@ -239,7 +243,8 @@ impl Folder {
     }
 
     fn destination(&self, store: Arc<dyn ObjectStore>, location: Location) -> Destination {
-        Destination::new(store, location).writing_with(Arc::new(self.store.clone()))
+        let dest = Destination::new(store, location).writing_with(Arc::new(self.store.clone()));
+        if self.trusts_completions { dest.trusting_completions() } else { dest }
     }
 
     /// Writes a file at a key that results use, and takes it away again some time later.

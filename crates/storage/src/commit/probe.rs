@@ -4,16 +4,15 @@ use std::{
     future::ready,
     os::unix::fs::MetadataExt,
     pin::pin,
-    sync::{
-        Arc, Weak,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::{Arc, Weak},
+    time::Duration,
 };
 
 use bytes::Bytes;
 use futures::{StreamExt, future::try_join_all, join, stream, try_join};
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, path::Path};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
@@ -35,18 +34,34 @@ const RACING_WRITERS: usize = 16;
 const CONCURRENT_LOOKUPS: usize = 16;
 /// A probe takes seven requests and five round trips, and then saves one request for each file.
 const MIN_FILES_TO_PROBE: usize = 64;
+/// How long a probe that has passed counts. Another server may take over the same endpoint at any time.
+const MAX_PASS_AGE: Duration = Duration::from_mins(5);
 const STICKY: u32 = 0o1000;
 const CONTENT: Bytes = Bytes::from_static(b"probe");
+
+/// When a probe was last passed.
+#[derive(Debug, Default)]
+struct Pass(Mutex<Option<Instant>>);
+
+impl Pass {
+    fn record(&self, has_passed: bool) {
+        *self.0.lock() = has_passed.then(Instant::now);
+    }
+
+    fn is_recent(&self) -> bool {
+        self.0.lock().is_some_and(|passed| passed.elapsed() < MAX_PASS_AGE)
+    }
+}
 
 /// The probes that one client of a bucket has passed. A failure is not remembered, since an operator may mend
 /// its cause.
 #[derive(Debug, Default)]
 pub(crate) struct PassedProbes {
-    put_if_absent: AtomicBool,
+    put_if_absent: Pass,
     /// An upload that needed a free key has replaced no object.
-    completion: AtomicBool,
+    completion: Pass,
     /// The server has also said so, and has kept that upload open.
-    clean_refusal: AtomicBool,
+    clean_refusal: Pass,
 }
 
 impl PassedProbes {
@@ -66,22 +81,31 @@ impl PassedProbes {
 
     /// Whether a completion that needs a free key can be sent without a look at that key.
     pub fn trusts_completions(&self) -> bool {
-        self.clean_refusal.load(Relaxed)
+        self.clean_refusal.is_recent()
     }
 }
 
 impl Destination {
-    /// Like [`Self::probe_put_if_absent`], unless the bucket has passed that before.
+    /// Makes the destination act as if its server had just passed the probe of completions. A simulation
+    /// needs this, since its stores ask for no probe.
+    #[must_use]
+    pub fn trusting_completions(self) -> Self {
+        self.client.probes.completion.record(true);
+        self.client.probes.clean_refusal.record(true);
+        self
+    }
+
+    /// Like [`Self::probe_put_if_absent`], unless the bucket has just passed that.
     pub(crate) async fn check_has_put_if_absent(&self) -> Result<()> {
         if !self.is_known_to_have_put_if_absent() {
             self.probe_put_if_absent().await?;
-            self.client.probes.put_if_absent.store(true, Relaxed);
+            self.client.probes.put_if_absent.record(true);
         }
         Ok(())
     }
 
     pub(crate) fn is_known_to_have_put_if_absent(&self) -> bool {
-        self.client.probes.put_if_absent.load(Relaxed)
+        self.client.probes.put_if_absent.is_recent()
     }
 
     /// Creates one object twice, and refuses the store unless the second attempt fails. The object
@@ -142,10 +166,10 @@ impl Destination {
         }
     }
 
-    /// Completes an upload that needs a free key over an object at `key`, unless the server has passed that before.
+    /// Completes an upload that needs a free key over an object at `key`, unless the server has just passed that.
     async fn ignores_completion_condition(&self, key: Path) -> Result<bool> {
         let (client, passed) = (&self.client, &self.client.probes);
-        if passed.completion.load(Relaxed) {
+        if passed.completion.is_recent() {
             return Ok(false);
         }
         let complete = || async {
@@ -170,8 +194,8 @@ impl Destination {
             let abort = async { Ok(client.abort_one(&key, &upload.id).await.unwrap_or(false)) };
             let (len, was_open) = try_join!(client.len(&key), abort)?;
             if len == Some(0) && answer.is_none() {
-                passed.completion.store(true, Relaxed);
-                passed.clean_refusal.store(was_open, Relaxed);
+                passed.completion.record(true);
+                passed.clean_refusal.record(was_open);
             }
             Ok(len != Some(0))
         };
@@ -264,4 +288,24 @@ async fn is_result(folder: &Location) -> bool {
         Some(claim.is_file() && (!is_public || claim.uid() == found.uid()))
     };
     matches!(panics::spawn_blocking(look).await, Ok(Some(true)))
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::memory::InMemory;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_passed_probe_counts_for_five_minutes() {
+        let dest = Destination::new(Arc::new(InMemory::new()), "s3://bucket/out".parse().unwrap());
+        dest.check_has_put_if_absent().await.unwrap();
+        let dest = dest.trusting_completions();
+        for (seconds, counts) in [(299, true), (2, false)] {
+            tokio::time::advance(Duration::from_secs(seconds)).await;
+            assert_eq!(dest.is_known_to_have_put_if_absent(), counts);
+            assert_eq!(dest.client.probes.completion.is_recent(), counts);
+            assert_eq!(dest.client.probes.trusts_completions(), counts);
+        }
+    }
 }

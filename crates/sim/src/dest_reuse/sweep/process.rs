@@ -23,7 +23,7 @@ use tokio::{io::duplex, sync::oneshot};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::wire::Wire;
-use crate::host::process::SILENCE;
+use crate::{dest_reuse::StoreKind, host::process::SILENCE};
 
 /// The bucket of DEST. Only its requests are counted, and meet faults.
 pub(super) const BUCKET: &str = "s3://results";
@@ -134,8 +134,12 @@ impl StoreProvider for Process {
 
     fn destination(&self, location: &Location) -> Result<Destination> {
         let dest = Destination::new(StoreProvider::store(self, location)?, location.clone());
-        let is_swept = location.to_string().starts_with(BUCKET);
-        Ok(if is_swept { dest.writing_with(Arc::new(self.wire.clone())) } else { dest })
+        if !location.to_string().starts_with(BUCKET) {
+            return Ok(dest);
+        }
+        // The process remembers a probe of one kind of S3 server, and of the other it does not.
+        let dest = dest.writing_with(Arc::new(self.wire.clone()));
+        Ok(if self.wire.store_kind() == StoreKind::S3 { dest.trusting_completions() } else { dest })
     }
 
     async fn check_writable(&self, location: &Location) -> Result<()> {

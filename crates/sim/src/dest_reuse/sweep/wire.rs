@@ -100,6 +100,10 @@ impl Wire {
         Self { bucket, judge, fault, ended: CancellationToken::new(), traffic: Arc::default() }
     }
 
+    pub fn store_kind(&self) -> StoreKind {
+        self.bucket.store_kind()
+    }
+
     fn record(&self, method: &str, key: &Path, access: Access) -> Request {
         let mut traffic = self.traffic.lock();
         let text = format!("{method} {}", without_ids(key.as_ref()));
