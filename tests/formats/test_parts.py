@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import os
 import re
 import shutil
 from collections.abc import Iterator
@@ -197,6 +198,19 @@ def test_a_server_without_ranges_sends_whole_chunks(tmp_path, cluster, stored, l
     with serving(path, ignoring_ranges) as (url, _):
         found = highest(cluster, url, tmp_path / "out")
     np.testing.assert_array_equal(found, expected["t2m"].isel(ROWS).max("time"))
+
+
+@pytest.mark.parametrize(("compressors", "length"), [(BLOCKS, 0), (None, 1000)])
+def test_a_chunk_that_ends_before_its_range_is_called_truncated(
+    tmp_path, new_cluster, s3, compressors, length
+):
+    """The store answers with status 416, which is no outage."""
+    path, _ = in_zarr(tmp_path / "in", compressors=compressors)
+    os.truncate(path / "t2m/1.0.0", length)
+    s3.upload(path, source := f"{s3.bucket()}/in")
+    request = ("--var=t2m", "--reduce=max", "--isel=latitude=400:440")
+    failed = new_cluster(1, env=s3.env).run(source, tmp_path / "out", *request, status=1)
+    assert re.search("t2m/1.0.0 .* is truncated or corrupt", failed["error"])
 
 
 @pytest.mark.parametrize("encoding", [{"compressors": V3_BLOCKS}, SHARDS], ids=["blosc", "shards"])

@@ -101,6 +101,8 @@ impl RemoteReader {
             let is_suffix = matches!(span, ByteSpan::Last(_));
             match self.request(key.clone(), range).await {
                 Err(object_store::Error::NotSupported { .. }) if is_suffix => {}
+                // The object ends before the span begins. As with a file, the span is then empty.
+                Err(error) if error.to_string().contains("status code: 416") => {}
                 outcome => return outcome,
             }
         }
