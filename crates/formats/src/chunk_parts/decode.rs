@@ -3,6 +3,7 @@
 use super::{
     ChunkSelection,
     record::{Record, trailer_bytes},
+    selection::MAX_GROUP_ELEMENTS,
 };
 use crate::{
     codec::{
@@ -13,7 +14,7 @@ use crate::{
 };
 
 /// Elements that are filtered or transposed pass through two buffers on the stack, so many at a time.
-const STEP_ELEMENTS: usize = 1024;
+const STEP_ELEMENTS: usize = 4 * MAX_GROUP_ELEMENTS;
 /// The size of the widest element.
 const MAX_WIDTH: usize = 8;
 /// What a parsed record takes for each of its ranges.
@@ -77,7 +78,7 @@ pub(crate) fn decode(
         if selection.is_all {
             codecs.to_native_order(into);
         } else if codecs.is_byte_swapped() {
-            for run in selection.runs(None) {
+            for run in selection.runs(codecs) {
                 let len = (run.from.end - run.from.start) as usize;
                 codecs.to_native_order(&mut into[run.to as usize * width..][..len * width]);
             }
@@ -87,7 +88,8 @@ pub(crate) fn decode(
     if let Some(parts) = codecs.parts() {
         let record = Record::parse(&buffer[..len], 1 + max_parts(elements * width as u64));
         let record = record.ok_or("its fetched copy is damaged")?;
-        if !selection.is_all
+        let can_be_whole = record.is_whole() && !selection.is_clipped();
+        if !(can_be_whole && selection.spans_most())
             && let Head::Table(table) =
                 parts.read_head(record.from(0), record.stored_bytes, elements)?
         {
@@ -98,7 +100,7 @@ pub(crate) fn decode(
                 Err(PartError::Damaged(error)) => Err(format!("it cannot be decoded ({error})")),
             };
         }
-        if !record.is_whole() || selection.is_clipped() {
+        if !can_be_whole {
             return Ok(Decoded::LacksParts);
         }
         len = record.stored_bytes as usize;
@@ -116,9 +118,10 @@ fn copy_runs(
     into: &mut [u8],
 ) -> Result<(), PartError> {
     let (width, packed_width) = (codecs.element_bytes(), parts.packed_width());
-    let (runs, stored) = (selection.runs(codecs.stored_axes()), |offset| record.from(offset));
-    let step = runs.step as usize;
-    if step == 1 && !parts.has_filters() {
+    let (runs, stored) = (selection.runs(codecs), |offset| record.from(offset));
+    let (group, step) = (runs.group.clone(), runs.step as usize);
+    let is_in_order = step == 1 && group.len() == 1;
+    if is_in_order && !parts.has_filters() {
         for run in runs {
             let len = (run.from.end - run.from.start) as usize;
             let elements = &mut into[run.to as usize * width..][..len * width];
@@ -128,9 +131,10 @@ fn copy_runs(
         return Ok(());
     }
     let [packed, spare] = &mut [[0; STEP_ELEMENTS * MAX_WIDTH]; 2];
+    let at_once = STEP_ELEMENTS - STEP_ELEMENTS % group.len();
     for run in runs {
-        for first in run.from.clone().step_by(STEP_ELEMENTS) {
-            let count = STEP_ELEMENTS.min((run.from.end - first) as usize);
+        for first in run.from.clone().step_by(at_once) {
+            let count = at_once.min((run.from.end - first) as usize);
             reader.read(
                 first * packed_width as u64,
                 &mut packed[..count * packed_width],
@@ -138,22 +142,27 @@ fn copy_runs(
             )?;
             let elements = parts.undo_filters(count, packed, spare)?;
             codecs.to_native_order(elements);
-            let to =
-                &mut into[(run.to as usize + (first - run.from.start) as usize * step) * width..];
+            let groups_before = (first - run.from.start) as usize / group.len();
+            let to = &mut into[(run.to as usize + groups_before * step) * width..];
             match width {
-                _ if step == 1 => to[..elements.len()].copy_from_slice(elements),
-                1 => scatter::<1>(elements, to, step),
-                2 => scatter::<2>(elements, to, step),
-                4 => scatter::<4>(elements, to, step),
-                _ => scatter::<8>(elements, to, step),
+                _ if is_in_order => to[..elements.len()].copy_from_slice(elements),
+                1 => scatter::<1>(elements, to, &group, step),
+                2 => scatter::<2>(elements, to, &group, step),
+                4 => scatter::<4>(elements, to, &group, step),
+                _ => scatter::<8>(elements, to, &group, step),
             }
         }
     }
     Ok(())
 }
 
-/// Copies `elements` of `N` bytes to places in `to` that are `step` elements apart.
-fn scatter<const N: usize>(elements: &[u8], to: &mut [u8], step: usize) {
-    let places = to.as_chunks_mut::<N>().0.iter_mut().step_by(step);
-    places.zip(elements.as_chunks().0).for_each(|(place, element)| *place = *element);
+/// Copies groups of `elements` of `N` bytes to places in `to` that are `step` elements apart. `group` has the
+/// offset of each element in such a place.
+fn scatter<const N: usize>(elements: &[u8], to: &mut [u8], group: &[u64], step: usize) {
+    let (elements, to) = (elements.as_chunks::<N>().0, to.as_chunks_mut::<N>().0);
+    for (first, &offset) in group.iter().enumerate() {
+        let places = to[offset as usize..].iter_mut().step_by(step);
+        let own = elements[first..].iter().step_by(group.len());
+        places.zip(own).for_each(|(place, element)| *place = *element);
+    }
 }

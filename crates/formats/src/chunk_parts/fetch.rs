@@ -89,7 +89,7 @@ impl<'a> ChunkFetch<'a> {
         selection: &ChunkSelection,
     ) -> impl Iterator<Item = Range<u64>> + use<> {
         let width = parts.packed_width();
-        selection.runs(self.codecs.stored_axes()).map(move |run| run.bytes(width))
+        selection.runs(self.codecs).map(move |run| run.bytes(width))
     }
 
     fn do_parts_pay(&self, parts: &PartCodecs) -> bool {
@@ -243,7 +243,7 @@ impl<'a> ChunkFetch<'a> {
         if self.codecs.is_in_place() {
             // A gap is fetched too, so it must have a place in the buffer.
             let width = self.codecs.element_bytes();
-            let runs = self.selection.runs(None);
+            let runs = self.selection.runs(self.codecs);
             let shifted =
                 runs.map(|run| (run.bytes(width), (run.from.start - run.to) * width as u64));
             let merged = merge(shifted, request_bytes).take(max + 1);

@@ -7,7 +7,13 @@ use gridshift_grid::{
     index::{length, product},
 };
 
-use crate::Wanted;
+use super::cost::merge;
+use crate::{Wanted, codec::CodecPipeline};
+
+/// A gap of up to so many elements is decoded too, since one more run would take longer (journal 4300).
+const MAX_GAP_ELEMENTS: u64 = 128;
+/// The most elements in one [group](Runs::group).
+pub(super) const MAX_GROUP_ELEMENTS: usize = 256;
 
 /// The wanted elements of one stored chunk.
 pub(crate) struct ChunkSelection {
@@ -30,7 +36,10 @@ pub(crate) struct Run {
 
 /// The runs of a selection, in ascending stored order.
 pub(crate) struct Runs {
-    /// How far the elements of one run lie apart among the held ones.
+    /// A run consists of groups of elements. This is how far each element of a group lies behind the
+    /// first, among the held ones. A group has one element, unless short axes are stored transposed.
+    pub group: Vec<u64>,
+    /// How far the groups of one run lie apart among the held elements.
     pub step: u64,
     /// The stored axes, slowest first. There is at least one.
     axes: Vec<StoredAxis>,
@@ -78,6 +87,11 @@ impl ChunkSelection {
         self.wanted == Wanted::from(&self.held)
     }
 
+    /// Whether the box around the wanted elements is over half of the chunk.
+    pub fn spans_most(&self) -> bool {
+        self.hull().is_some_and(|hull| hull.elements() > self.chunk.elements() / 2)
+    }
+
     /// The selection of all held elements.
     pub fn all_held(&self) -> Self {
         Self::new(self.chunk.clone(), &self.held, &Wanted::ALL, &[])
@@ -99,24 +113,44 @@ impl ChunkSelection {
         first as usize..last as usize + 1
     }
 
-    /// The runs, if the chunk stores its axes in the order `stored_axes`, or else in C order.
-    pub fn runs(&self, stored_axes: Option<&[usize]>) -> Runs {
-        let (mut axes, mut origin) = (Vec::<StoredAxis>::new(), 0_u64);
+    /// The runs that are fetched and decoded of a chunk with these `codecs`. They include short gaps.
+    pub fn runs(&self, codecs: &CodecPipeline) -> Runs {
+        self.runs_with_gaps(codecs.stored_axes(), MAX_GAP_ELEMENTS)
+    }
+
+    /// The runs of only the wanted elements, in C order.
+    pub fn exact_runs(&self) -> Runs {
+        self.runs_with_gaps(None, 0)
+    }
+
+    fn runs_with_gaps(&self, stored_axes: Option<&[usize]>, max_gap: u64) -> Runs {
+        let (mut axes, mut origin, mut group) = (Vec::<StoredAxis>::new(), 0_u64, vec![0]);
+        let (mut stored_stride, max_group) = (1, MAX_GROUP_ELEMENTS as u64);
         for at in (0..self.chunk.0.len()).rev() {
             let own_axis = stored_axes.map_or(at, |order| order[at]);
             let (all, held) = (&self.chunk.0[own_axis], &self.held.0[own_axis]);
             let to_stride = product(self.held.0[own_axis + 1..].iter().map(length));
             origin = origin.wrapping_sub((held.start - all.start) * to_stride);
+            let max_gap = max_gap / stored_stride;
+            stored_stride *= length(all);
             let ranges = |scale: u64| {
-                let scaled = |index: u64| (index - all.start) * scale;
-                let own = self.wanted.axes()[own_axis].iter();
-                own.map(|range| scaled(range.start)..scaled(range.end)).collect()
+                let mut own = without_gaps(&self.wanted.axes()[own_axis], held, max_gap);
+                for range in &mut own {
+                    *range = (range.start - all.start) * scale..(range.end - all.start) * scale;
+                }
+                own
             };
-            match axes.last_mut() {
+            match &mut axes[..] {
                 _ if length(all) == 1 => {}
                 // An axis that is wanted whole continues along the next slower one.
-                Some(inner) if inner.is_whole() && inner.len * inner.to_stride == to_stride => {
+                [.., inner] if inner.is_whole() && inner.len * inner.to_stride == to_stride => {
                     (inner.ranges, inner.len) = (ranges(inner.len), inner.len * length(all));
+                }
+                // Runs along a short axis would be many, so it joins the group.
+                [inner] if inner.is_whole() && stored_stride / length(all) <= max_group => {
+                    let starts = (0..inner.len).map(|index| index * inner.to_stride);
+                    group = starts.flat_map(|at| group.iter().map(move |own| at + own)).collect();
+                    *inner = StoredAxis::new(ranges(1), length(all), to_stride);
                 }
                 _ => axes.push(StoredAxis::new(ranges(1), length(all), to_stride)),
             }
@@ -126,8 +160,21 @@ impl ChunkSelection {
         }
         let step = axes[0].to_stride;
         axes.reverse();
-        Runs { step, axes, origin, is_done: self.wanted.axes().iter().any(Vec::is_empty) }
+        Runs { group, step, axes, origin, is_done: self.wanted.axes().iter().any(Vec::is_empty) }
     }
+}
+
+/// The ascending `ranges` of an axis, with gaps of up to `max_gap` filled. If that leaves one range, the
+/// ends of `held` count as one more gap.
+fn without_gaps(ranges: &[Range<u64>], held: &Range<u64>, max_gap: u64) -> Vec<Range<u64>> {
+    let merged = merge(ranges.iter().map(|range| (range.clone(), ())), max_gap);
+    let mut merged: Vec<_> = merged.map(|(range, ())| range).collect();
+    if let [only] = &mut merged[..]
+        && length(held) - length(only) <= max_gap
+    {
+        *only = held.clone();
+    }
+    merged
 }
 
 impl StoredAxis {
@@ -166,7 +213,8 @@ impl Iterator for Runs {
         let (last, outer) = self.axes.split_last_mut()?;
         let len = length(&last.ranges[last.position.0]);
         self.is_done = !last.advance(len) && !outer.iter_mut().rev().any(|axis| axis.advance(1));
-        Some(Run { from: from..from + len, to })
+        let group = self.group.len() as u64;
+        Some(Run { from: from * group..(from + len) * group, to })
     }
 }
 

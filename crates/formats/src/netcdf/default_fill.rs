@@ -65,7 +65,7 @@ pub(crate) fn holds_within(
     shape: &[u64],
 ) -> bool {
     let inside = wanted.within(&Region(shape.iter().map(|&len| 0..len).collect()));
-    ChunkSelection::of_all(chunk, &inside).runs(None).any(|run| {
+    ChunkSelection::of_all(chunk, &inside).exact_runs().any(|run| {
         let bytes = run.bytes(element.len());
         let elements = &elements[bytes.start as usize..bytes.end as usize];
         match element.len() {

@@ -152,6 +152,31 @@ proptest! {
     }
 }
 
+/// A run takes as long as a hundred elements, so none may be much shorter.
+#[test]
+fn short_axes_and_short_gaps_make_no_short_runs() {
+    let shape = [4, 3, 300, 200];
+    let every_other = |len| (0..len).step_by(2).map(|at| at..at + 1).collect();
+    let all = |axis: usize| Vec::from_iter(std::iter::once(0..shape[axis]));
+    let selections = [
+        vec![all(0), all(1), all(2), every_other(200)],
+        vec![every_other(4), every_other(3), all(2), all(3)],
+        vec![all(0), all(1), vec![10..90, 95..200], all(3)],
+    ];
+    for order in [[0, 1, 2, 3], [3, 2, 1, 0], [2, 3, 0, 1], [0, 2, 3, 1]] {
+        let transpose = extension("transpose", json!({ "order": order }));
+        let codecs = json!([transpose, bytes("big"), blosc("lz4", "shuffle", 4, 0)]);
+        let (fixture, _) = one_chunk(&shape, &codecs, 12);
+        let ([in_files, _], _) = fixture.open(AbsentChunks::Error);
+        let (layout, input) = (&in_files.resolver.layout, clipped([0..4, 0..3, 5..280, 0..200]));
+        for wanted in selections.clone().map(Wanted::new) {
+            let mut runs = layout.selection(&input, &wanted).runs(&layout.codecs);
+            assert!(runs.all(|run| length(&run.from) >= 150), "{order:?} {wanted:?}");
+            assert_reads(&fixture, &in_files, &input, &wanted);
+        }
+    }
+}
+
 #[test]
 fn a_few_rows_take_a_block_and_a_checksum_takes_all() {
     let (little, blocks) = (bytes("little"), blosc("zstd", "shuffle", 4, 128 << 10));
