@@ -28,9 +28,18 @@ pub(super) struct Overload {
     to_ignore: u32,
     /// The window before the last cut, while that is an experiment.
     size_before: Option<f64>,
+    /// The window before the last series of cuts that followed each other closely.
+    size_before_series: f64,
+    answers_since_cut: f64,
 }
 
 impl Overload {
+    /// Whether a series of cuts has left a window of this `size` with under half of what it had. A burst, or
+    /// another node, can drive it far below the store's limit (journal 4300).
+    pub fn has_collapsed(&self, size: f64) -> bool {
+        size < self.size_before_series / 2.0
+    }
+
     /// When the window was last cut, unless that has been undone.
     pub fn last_cut(&self) -> Option<Instant> {
         self.last_cut
@@ -39,6 +48,7 @@ impl Overload {
     /// Records the answer to a request that was `sent` then. Returns the window's new `size`, if it changes.
     pub fn record_answer(&mut self, sent: Instant, is_refused: bool, size: f64) -> Option<f64> {
         self.refused_share += (f64::from(is_refused) - self.refused_share) / SHARE_ANSWERS;
+        self.answers_since_cut += 1.0;
         // Requests that were already in flight at the last cut say nothing about the new window.
         if !is_refused || self.last_cut.is_some_and(|cut| sent < cut) {
             return None;
@@ -64,7 +74,10 @@ impl Overload {
 
     fn cut(&mut self, size: f64, size_before: Option<f64>) -> f64 {
         let (refused_share, last_cut) = (self.refused_share, Some(Instant::now()));
-        *self = Self { refused_share, last_cut, size_before, ..Self::default() };
+        let is_in_series = self.last_cut.is_some() && self.answers_since_cut < SHARE_ANSWERS;
+        let size_before_series = if is_in_series { self.size_before_series } else { size };
+        *self =
+            Self { refused_share, last_cut, size_before, size_before_series, ..Self::default() };
         CUT_FACTOR * size
     }
 }

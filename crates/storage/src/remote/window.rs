@@ -37,8 +37,8 @@ const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(25);
 /// For this long after a cut, the request window grows additively and may stay
 /// below its usual minimum.
 const THROTTLE_RECOVERY_TIME: Duration = Duration::from_secs(5);
-/// The most that a reply adds meanwhile. A small window that grew by one for each round trip would have
-/// a tenth of its requests refused.
+/// The most that a reply adds meanwhile, unless the window has collapsed. A small window that grew by one for
+/// each round trip would have a tenth of its requests refused.
 const MAX_THROTTLED_GROWTH: f64 = 0.02;
 /// A request window that has been idle for this long starts again from its minimum.
 const WINDOW_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -171,7 +171,8 @@ impl WindowState {
         } else if is_late || self.waiting.is_empty() || (excess > 0 && self.last_trim.is_some()) {
             0.0
         } else if self.is_throttled() {
-            self.size.recip().min(MAX_THROTTLED_GROWTH)
+            let has_collapsed = self.overload.has_collapsed(self.size);
+            self.size.recip().min(if has_collapsed { 1.0 } else { MAX_THROTTLED_GROWTH })
         } else if self.last_trim.is_some() {
             f64::from(self.max_transfers()) / self.size
         } else if self.expiries > 0 {
@@ -380,6 +381,21 @@ mod tests {
         assert_eq!(traffic.window_size(), 42);
         (0..99).for_each(|_| traffic.window.record_answer(Instant::now(), true));
         assert_eq!(traffic.window_size(), 1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_window_that_a_burst_of_refusals_has_closed_opens_by_one_for_each_round_trip() {
+        let (traffic, delay) = (Arc::<BucketTraffic>::default(), Duration::from_millis(30));
+        drop(traffic.admit(FetchLimits { cores: 10, ..ample_limits() }).await);
+        (0..99).for_each(|_| traffic.window.record_answer(Instant::now(), true));
+        let began = Instant::now();
+        let request = async |_| {
+            let mut permit = traffic.admit(ample_limits()).await;
+            sleep(delay).await;
+            permit.reply_began(delay);
+        };
+        stream::iter(0..100).for_each_concurrent(100, request).await;
+        assert!(began.elapsed() < 20 * delay, "{:?}", began.elapsed());
     }
 
     /// Has so many `nodes` make 20,000 reads of 100 ms, 96 at a time. The store refuses this `share` at random,
