@@ -12,8 +12,12 @@ use crate::{
     FetchMemory, FetchedChunk, InputRead, Pieces, ReadBuffers, ReadMemory, Result, Source, Wanted,
 };
 
-/// An upper bound on the coordinates of one stored chunk, and of what is wanted of it.
-const CHUNK_ENTRY_BYTES: u64 = 4 << 10;
+/// An upper bound on the coordinates of one stored chunk.
+const CHUNK_ENTRY_BYTES: u64 = 256;
+/// An upper bound on the list of what is wanted of one stored chunk.
+const WANTED_ENTRY_BYTES: u64 = 4 << 10;
+/// A smaller stored chunk is fetched whole. One fetch may take thousands, whose lists would outweigh them.
+const MIN_PARTED_CHUNK_BYTES: u64 = 16 * WANTED_ENTRY_BYTES;
 
 /// The chunks of a [`View`] of another source. Each has the version of its stored chunk.
 pub struct ViewSource {
@@ -48,12 +52,17 @@ impl ViewSource {
         Wanted::new(self.view.ranges(region.as_ref().unwrap_or(&input.region)))
     }
 
+    fn fetches_parts(&self) -> bool {
+        self.chunk_bytes >= MIN_PARTED_CHUNK_BYTES
+    }
+
     /// `memory` of the stored source for so many `inputs`. A chunk of the view has no room for the
     /// stored bytes, so they are never fetched in place.
     fn with_buffer(&self, memory: FetchMemory, inputs: usize) -> FetchMemory {
+        let entry_bytes = CHUNK_ENTRY_BYTES + u64::from(self.fetches_parts()) * WANTED_ENTRY_BYTES;
         FetchMemory {
             stored_stride_bytes: memory.stored_stride_bytes.or(Some(self.chunk_bytes)),
-            heap_bytes: memory.heap_bytes + inputs as u64 * CHUNK_ENTRY_BYTES,
+            heap_bytes: memory.heap_bytes + inputs as u64 * entry_bytes,
             ..memory
         }
     }
@@ -101,6 +110,7 @@ impl Source for ViewSource {
             scratch_bytes: self.chunk_bytes + one.scratch_bytes,
             heap_bytes: one.heap_bytes
                 + CHUNK_ENTRY_BYTES
+                + WANTED_ENTRY_BYTES
                 + (inputs * size_of::<InputRead>()) as u64,
         }
     }
@@ -117,8 +127,9 @@ impl Source for ViewSource {
         stride: usize,
         limits: FetchLimits,
     ) -> Result<Vec<FetchedChunk>> {
-        let each =
-            inputs.iter().zip(wanted).map(|(input, wanted)| self.stored_elements(input, wanted));
+        let each = inputs.iter().zip(wanted).map(|(input, wanted)| {
+            if self.fetches_parts() { self.stored_elements(input, wanted) } else { Wanted::ALL }
+        });
         self.stored
             .fetch(&self.stored_chunks(inputs), &each.collect::<Vec<_>>(), into, stride, limits)
             .await

@@ -106,7 +106,9 @@ async fn what_is_written_is_what_is_made_as_it_is_read() {
         let made = open("synth://?years=2020&grid=3x5&seed=7").await.unwrap();
         let describe = |catalog: &dyn Catalog| {
             let mut schema = catalog.schema().clone();
-            schema.dataset.variables.values_mut().for_each(|variable| variable.chunks.clear());
+            for variable in schema.dataset.variables.values_mut() {
+                (variable.chunks, variable.parts) = (Vec::new(), None);
+            }
             format!("{schema:?}")
         };
         assert_eq!(describe(&*stored), describe(&*made));
