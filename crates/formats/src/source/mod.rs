@@ -114,8 +114,9 @@ pub trait Source: Send + Sync {
     }
 
     /// Puts the stored bytes of input `i` at `into[i * stride..]`, without decoding them. It may leave out
-    /// what the elements `wanted[i]` do not need, so the read must want no others. If the source did not
-    /// ask for a fetch, this may block on a file system.
+    /// what the elements `wanted[i]` do not need, so the read must want no others. It must then return
+    /// [`ChunkForm::Part`], or the local cache would serve those bytes as the whole input. If the source did
+    /// not ask for a fetch, this may block on a file system.
     async fn fetch(
         &self,
         _inputs: &[Input],

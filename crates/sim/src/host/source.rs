@@ -5,7 +5,8 @@ use std::{cell::Cell, collections::BTreeMap, sync::Arc, time::Duration};
 use async_trait::async_trait;
 use futures::{StreamExt, stream};
 use gridshift_formats::{
-    ChildError, Error, FetchMemory, FetchedChunk, ReadBuffers, ReadMemory, Result, Source, Wanted,
+    ChildError, ChunkForm, Error, FetchMemory, FetchedChunk, ReadBuffers, ReadMemory, Result,
+    Source, Wanted,
 };
 use gridshift_grid::Input;
 use gridshift_storage::{FetchLimits, Location, Version, WatchedRequest, panics};
@@ -240,7 +241,14 @@ impl Source for SimSource {
                 }
                 _ => self.write_values((input, wanted), version, into),
             }
-            FetchedChunk::stored(version, Some(into.len()))
+            let has_all_rows =
+                wanted.hull(&input.region).is_some_and(|hull| hull.0[1] == input.region.0[1]);
+            let form = if self.reads_parts() && !has_all_rows {
+                ChunkForm::Part
+            } else {
+                ChunkForm::Stored
+            };
+            FetchedChunk { version, len: Some(into.len()), form }
         };
         Ok(inputs.iter().zip(wanted).zip(into.chunks_mut(stride)).map(fetch).collect())
     }
