@@ -157,7 +157,7 @@ proptest! {
 fn short_axes_and_short_gaps_make_no_short_runs() {
     let shape = [4, 3, 300, 200];
     let every_other = |len| (0..len).step_by(2).map(|at| at..at + 1).collect();
-    let all = |axis: usize| Vec::from_iter(std::iter::once(0..shape[axis]));
+    let all = |axis: usize| std::iter::once(0..shape[axis]).collect::<Vec<_>>();
     let selections = [
         vec![all(0), all(1), all(2), every_other(200)],
         vec![every_other(4), every_other(3), all(2), all(3)],
