@@ -33,7 +33,8 @@ const MIN_MAPPING_BYTES: u64 = 64 << 10;
 /// While this much of the budget is unused, buffers smaller than a huge page are mapped a slab at a time,
 /// and the spare ones go to the free list (journal 1502).
 const MIN_SPARE_FOR_SLABS_BYTES: u64 = 1 << 30;
-/// Cached buffers leave the budget divided by this to the free list, or every buffer would be mapped anew.
+/// New cached buffers leave the budget divided by this to the free list, or every buffer would be mapped
+/// anew. A burst of live buffers takes that share before it evicts any cached one (journal 4331).
 const FREE_LIST_DIVISOR: u64 = 8;
 
 /// The bytes that must be reserved for a buffer of `len` bytes. Sizes are rounded up, by at most
@@ -135,20 +136,27 @@ impl BufferPoolState {
         self.free(pages);
     }
 
-    /// Evicts cached buffers of up to `max_rank`, until `bytes` more would leave the free list its share
-    /// of `budget_bytes`. Returns whether they would.
-    fn evict_cached(&mut self, budget_bytes: u64, bytes: u64, max_rank: u8) -> bool {
-        while self.used_bytes + bytes > budget_bytes - budget_bytes / FREE_LIST_DIVISOR {
+    /// Evicts cached buffers of up to `max_rank` until at most `max_bytes` are used. Returns whether they are.
+    fn evict_cached(&mut self, max_bytes: u64, max_rank: u8) -> bool {
+        while self.used_bytes > max_bytes {
             let Some(pages) = self.cached.evict(max_rank) else { return false };
             self.free_cached(pages);
         }
         true
     }
 
+    /// Makes room for a cached buffer of `bytes` and `rank`, and returns whether it could. If the free
+    /// list lacks its share, twice as much is evicted and no more, since a burst may soon be over.
+    fn make_room_to_cache(&mut self, budget_bytes: u64, bytes: u64, rank: u8) -> bool {
+        let limit_bytes = budget_bytes - budget_bytes / FREE_LIST_DIVISOR;
+        let after_bytes = limit_bytes.max(self.used_bytes.saturating_sub(bytes));
+        after_bytes.checked_sub(bytes).is_some_and(|max_bytes| self.evict_cached(max_bytes, rank))
+    }
+
     /// Evicts cached buffers and free mappings until no more than `budget_bytes` are resident, or none
     /// is left. The caller unmaps them once it has released the lock.
     fn shrink_to(&mut self, budget_bytes: u64) -> Vec<Mapping> {
-        self.evict_cached(budget_bytes, 0, u8::MAX);
+        self.evict_cached(budget_bytes, u8::MAX);
         let mut evicted = Vec::new();
         while self.resident_bytes() > budget_bytes
             && let Some(at) = self.next_to_evict(self.resident_bytes() - budget_bytes)
@@ -237,7 +245,7 @@ impl BufferPool {
     ) -> Option<T> {
         let mut state = self.state.lock();
         let budget_bytes = self.budget_bytes.saturating_sub(state.withheld_bytes);
-        state.evict_cached(budget_bytes, bytes, max_rank).then_some(())?;
+        state.make_room_to_cache(budget_bytes, bytes, max_rank).then_some(())?;
         let pages = Pages::new(bytes, state.take_free(bytes));
         state.used_bytes += bytes;
         let evicted = state.shrink_to(budget_bytes);
@@ -323,14 +331,20 @@ impl Buffer {
         self.reservation.bytes() - size_class(self.len as u64)
     }
 
-    /// Has `keep` add the buffer's pages to the cached buffers, and then gives its reservation back.
+    /// Has `keep` add the buffer's pages to the cached buffers of `rank`, and then gives its reservation back.
     pub(super) fn with_released_pages<T>(
         mut self,
+        rank: u8,
         keep: impl FnOnce(&mut CachedBuffers, Pages) -> T,
     ) -> T {
         let pages = self.pages.take();
         let mut state = self.pool.state.lock();
         let _reservation = self.reservation.split(pages.bytes());
+        let budget_bytes = self.pool.budget_bytes.saturating_sub(state.withheld_bytes);
+        // The pages are resident already, so they are kept even if this finds no room.
+        state.used_bytes -= pages.bytes();
+        state.make_room_to_cache(budget_bytes, pages.bytes(), rank);
+        state.used_bytes += pages.bytes();
         keep(&mut state.cached, pages)
     }
 }

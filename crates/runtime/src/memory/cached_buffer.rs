@@ -79,7 +79,7 @@ impl CacheTier {
     /// Keeps the contents of `buffer`, and gives its reservation back.
     pub fn adopt(&self, buffer: Buffer) -> CachedBuffer {
         let len = buffer.len();
-        buffer.with_released_pages(|cached, pages| self.add(cached, pages, len))
+        buffer.with_released_pages(self.rank, |cached, pages| self.add(cached, pages, len))
     }
 
     fn add(&self, cached: &mut CachedBuffers, pages: Pages, len: usize) -> CachedBuffer {
@@ -136,14 +136,28 @@ mod tests {
             || lows.iter().map(|buffer| u8::from(buffer.is_evicted())).collect::<Vec<_>>();
         assert_eq!(evicted(), [1, 0, 0, 0, 0, 0, 0], "an eighth is left to the free list");
         let _held = pool.carve(&mut reserved, 4 << 20);
-        assert_eq!(evicted(), [1, 1, 1, 1, 1, 0, 0]);
+        assert_eq!(evicted(), [1, 1, 1, 1, 0, 0, 0], "live buffers take that eighth first");
 
         let _more = pool.carve(&mut reserved, 2 << 20);
         assert!(low.buffer(MIB).is_none());
         assert_eq!(first.read(|bytes| bytes[0]), Some(7));
-        let _last = pool.carve(&mut reserved, 1 << 20);
+        let _last = (
+            pool.carve(&mut reserved, 1 << 20),
+            pool.buffer(memory.try_reserve(1 << 20, 0).unwrap(), MIB),
+        );
         assert_eq!((first.write(|_| ()), low.evictions(), high.evictions()), (None, 7, 1));
         assert!(pool.resident_bytes() <= 8 << 20);
+    }
+
+    #[test]
+    fn a_cached_buffer_that_is_made_during_a_burst_evicts_only_two_others() {
+        let (memory, pool) = (MemoryPool::new(32 << 20), Arc::new(BufferPool::new(32 << 20)));
+        let tier = CacheTier::new(pool.clone(), 0);
+        let _cached = [(); 28].map(|()| tier.buffer(MIB).unwrap());
+        let _burst = pool.buffer(memory.try_reserve(4 << 20, 0).unwrap(), 4 * MIB);
+        assert_eq!(tier.evictions(), 0);
+        let _new = tier.buffer(MIB).unwrap();
+        assert_eq!(tier.evictions(), 2);
     }
 
     #[test]
