@@ -41,7 +41,7 @@ I first meant only to read a chunk whole when it has too many runs. But a clippe
 
 4110 saw small chunks take twice as long on a store with a rate limit, and suspected the handling of refusals ([4201](4201-refusals-that-come-at-any-rate.md)). The store's log confirmed it. In five of nine runs a burst of refusals cut a node's window to one or two requests. It then grew by 2% a round trip, and the store served 30 to 60 of its 500 requests a second, and refused none. Those jobs took 4.1 to 4.8 s, and 0.8.0 took 2.0 to 2.4 s in all nine.
 
-Growing by one for each round trip at all times would have a tenth of a small window's requests refused again. So the window does that only while it has under half of its size before the last series of cuts. The unit tests' model of a limit still holds its bounds.
+Growing by one for each round trip at all times would have a tenth of a small window's requests refused again. So the window does that only while it has under half of its size before the last series of cuts. The unit tests' model of a limit still holds its bounds. [4360](4360-a-refused-reads-pause-is-no-queue.md) then found why it collapsed, and replaced this.
 
 ## Smaller finds
 

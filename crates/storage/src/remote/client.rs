@@ -18,10 +18,6 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{BucketTraffic, hedging::Step};
 
-/// The longest random delay after a first "slow down" response. It doubles with each.
-const FIRST_THROTTLE_DELAY: Duration = Duration::from_millis(50);
-/// The longest delay after any "slow down" response.
-const MAX_THROTTLE_DELAY: Duration = Duration::from_secs(1);
 /// A store that has served no read for this long is down, not busy. Its "slow down" responses then
 /// count as errors.
 const THROTTLE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -74,22 +70,23 @@ impl HedgingClient {
         let is_listing =
             ["list-type=", "comp=list", "uploads="].iter().any(|word| query.contains(word));
         let step = if is_listing { Step::Listing } else { Step::Read };
-        let mut pause = FIRST_THROTTLE_DELAY;
+        let mut earlier_refusals = 0;
         loop {
             let paused_until = self.refusals.lock().paused_until;
             self.wait_as_told(paused_until).await?;
             let sent = Instant::now();
             let copy = || self.inner.execute(request.clone());
             let reply = hedging.race(step, 0, copy, |_| true).await?;
-            let is_refused = is_slow_down(reply.status());
-            window.record_answer(sent, is_refused);
+            if !is_slow_down(reply.status()) {
+                window.record_served();
+                let mut refusals = self.refusals.lock();
+                (refusals.last_served, refusals.first) = (Some(Instant::now()), None);
+                return Ok(reply);
+            }
+            let pause = window.record_refusal(sent, earlier_refusals);
             let told = retry_after(&reply).map(|wait| Instant::now() + wait.min(MAX_PAUSE));
             {
                 let mut refusals = self.refusals.lock();
-                if !is_refused {
-                    (refusals.last_served, refusals.first) = (Some(Instant::now()), None);
-                    return Ok(reply);
-                }
                 refusals.first.get_or_insert(sent);
                 let is_down = refusals.last_served.is_none_or(|at| at.elapsed() > THROTTLE_TIMEOUT);
                 if is_down && told.is_none() {
@@ -103,7 +100,7 @@ impl HedgingClient {
             drop(reply);
             self.wait_as_told(told).await?;
             sleep(pause.mul_f64(rand::random())).await;
-            pause = (2 * pause).min(MAX_THROTTLE_DELAY);
+            earlier_refusals += 1;
         }
     }
 

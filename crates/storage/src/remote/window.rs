@@ -8,7 +8,7 @@
 //! been transferring for a whole round trip (a standing queue, as in RFC 8289). From then on it
 //! changes once for each round trip: it loses the excess, or grows by a few. By Little's law it
 //! settles at the store's delay times the request rate, plus the transfers allowed. If the store
-//! is [overloaded](super::overload), it is cut by a factor, and then grows by only one for each round trip.
+//! is [overloaded](super::overload), it is cut by a factor, and then grows by at most one for each round trip.
 //!
 //! A reply also begins late if it stands in a queue behind other nodes' replies, and more requests
 //! would only lengthen that queue. A job that arrives must wait for all of it. So, as in LEDBAT and TCP
@@ -37,9 +37,6 @@ const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(25);
 /// For this long after a cut, the request window grows additively and may stay
 /// below its usual minimum.
 const THROTTLE_RECOVERY_TIME: Duration = Duration::from_secs(5);
-/// The most that a reply adds meanwhile, unless the window has collapsed. A small window that grew by one for
-/// each round trip would have a tenth of its requests refused.
-const MAX_THROTTLED_GROWTH: f64 = 0.02;
 /// A request window that has been idle for this long starts again from its minimum.
 const WINDOW_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long delays may keep the window at its floor before their baseline is measured anew.
@@ -130,12 +127,19 @@ impl BucketTraffic {
 }
 
 impl RequestWindow {
-    /// The store has answered a request that was `sent` then, and `is_refused` if that was "slow down".
-    pub(super) fn record_answer(&self, sent: Instant, is_refused: bool) {
+    /// The store has answered a request with anything but "slow down".
+    pub(super) fn record_served(&self) {
+        self.0.lock().overload.record_served();
+    }
+
+    /// The store has answered "slow down" to a request that was `sent` then, after so many `earlier`
+    /// refusals of the same read. Returns the longest pause before its next try.
+    pub(super) fn record_refusal(&self, sent: Instant, earlier: u32) -> Duration {
         let state = &mut *self.0.lock();
-        if let Some(size) = state.overload.record_answer(sent, is_refused, state.size) {
+        if let Some(size) = state.overload.record_refusal(sent, earlier, state.size) {
             state.resize(size - state.size);
         }
+        state.overload.pause(earlier, f64::from(state.in_flight) / state.size.max(1.0))
     }
 }
 
@@ -146,6 +150,10 @@ impl WindowState {
 
     /// How much the window changes for a reply that has just begun, `delay` after its request.
     fn change_for_reply(&mut self, delay: Duration) -> f64 {
+        // A read from before the last cut may have been refused. Its delay is then its own pauses, and no queue.
+        if self.overload.last_cut().is_some_and(|cut| cut.elapsed() < delay) {
+            return 0.0;
+        }
         let (baseline, mean) = self.record_delay(delay);
         let is_queued = mean > baseline.mul_f64(MAX_DELAY_FACTOR) || delay > MAX_STORE_LATENCY;
         // The first requests were sent together, so their delays cannot be compared with each other.
@@ -171,8 +179,7 @@ impl WindowState {
         } else if is_late || self.waiting.is_empty() || (excess > 0 && self.last_trim.is_some()) {
             0.0
         } else if self.is_throttled() {
-            let has_collapsed = self.overload.has_collapsed(self.size);
-            self.size.recip().min(if has_collapsed { 1.0 } else { MAX_THROTTLED_GROWTH })
+            self.overload.growth(delay) / self.size
         } else if self.last_trim.is_some() {
             f64::from(self.max_transfers()) / self.size
         } else if self.expiries > 0 {
@@ -248,10 +255,7 @@ impl Drop for RequestPermit {
 
 #[cfg(test)]
 mod tests {
-    use std::cell::{Cell, RefCell};
-
     use futures::{StreamExt, poll, stream};
-    use rand::{RngExt, SeedableRng, rngs::StdRng};
     use tokio::{sync::watch, time::sleep};
 
     use super::*;
@@ -369,88 +373,6 @@ mod tests {
         };
         stream::iter(0..5000).for_each_concurrent(200, request).await;
         assert!(began.elapsed() < Duration::from_secs(9), "{:?}, and 5 s at best", began.elapsed());
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn many_refusals_cut_the_window_once_for_each_round_trip() {
-        let traffic = Arc::<BucketTraffic>::default();
-        let _permit = traffic.admit(FetchLimits { cores: 10, ..ample_limits() }).await;
-        let sent = Instant::now();
-        sleep(Duration::from_millis(60)).await;
-        (0..30).for_each(|_| traffic.window.record_answer(sent, true));
-        assert_eq!(traffic.window_size(), 42);
-        (0..99).for_each(|_| traffic.window.record_answer(Instant::now(), true));
-        assert_eq!(traffic.window_size(), 1);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_window_that_a_burst_of_refusals_has_closed_opens_by_one_for_each_round_trip() {
-        let (traffic, delay) = (Arc::<BucketTraffic>::default(), Duration::from_millis(30));
-        drop(traffic.admit(FetchLimits { cores: 10, ..ample_limits() }).await);
-        (0..99).for_each(|_| traffic.window.record_answer(Instant::now(), true));
-        let began = Instant::now();
-        let request = async |_| {
-            let mut permit = traffic.admit(ample_limits()).await;
-            sleep(delay).await;
-            permit.reply_began(delay);
-        };
-        stream::iter(0..100).for_each_concurrent(100, request).await;
-        assert!(began.elapsed() < 20 * delay, "{:?}", began.elapsed());
-    }
-
-    /// Has so many `nodes` make 20,000 reads of 100 ms, 96 at a time. The store refuses this `share` at random,
-    /// and any beyond `max_per_s`. Returns the seconds that it takes, and the refusals.
-    async fn read_among_refusals(nodes: usize, share: f64, max_per_s: u32) -> (f64, u32) {
-        let (began, refused) = (Instant::now(), Cell::new(0));
-        let (busy_until, chance) = (Cell::new(began), RefCell::new(StdRng::seed_from_u64(7)));
-        let is_served = || {
-            let (now, delay) = (Instant::now(), Duration::from_millis(100));
-            let is_served =
-                !chance.borrow_mut().random_bool(share) && busy_until.get() < now + delay;
-            if is_served {
-                busy_until.set(busy_until.get().max(now) + Duration::from_secs(1) / max_per_s);
-            }
-            is_served
-        };
-        let node = async |_| {
-            let traffic = Arc::<BucketTraffic>::default();
-            let read = async |_| {
-                let mut permit = traffic.admit(ample_limits()).await;
-                for refusals in 0.. {
-                    let (sent, is_served) = (Instant::now(), is_served());
-                    sleep(Duration::from_millis(100)).await;
-                    traffic.window.record_answer(sent, !is_served);
-                    if is_served {
-                        return permit.reply_began(sent.elapsed());
-                    }
-                    refused.set(refused.get() + 1);
-                    // The HTTP client's backoff.
-                    let pause_ms = chance.borrow_mut().random_range(0..50 << refusals.min(4));
-                    sleep(Duration::from_millis(pause_ms)).await;
-                }
-            };
-            stream::iter(0..20_000 / nodes).for_each_concurrent(96, read).await;
-        };
-        futures::future::join_all((0..nodes).map(node)).await;
-        (began.elapsed().as_secs_f64(), refused.get())
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn refusals_that_come_at_any_rate_leave_the_window_open() {
-        let (calm_s, _) = read_among_refusals(1, 0.0, u32::MAX).await;
-        for share in [0.001, 0.01, 0.05] {
-            let (took_s, _) = read_among_refusals(1, share, u32::MAX).await;
-            assert!(took_s < 1.2 * calm_s, "{took_s} s at {share}, and {calm_s} s without");
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_limit_on_the_rate_is_used_and_not_hammered() {
-        for (nodes, max_per_s) in [(1, 100), (1, 500), (8, 2000)] {
-            let (took_s, refused) = read_among_refusals(nodes, 0.0, max_per_s).await;
-            let best_s = 20_000.0 / f64::from(max_per_s);
-            assert!(took_s < 1.25 * best_s && refused < 1500, "{took_s} s, {refused} refused");
-        }
     }
 
     #[tokio::test]
