@@ -235,6 +235,17 @@ def test_chunked_and_compressed_answers_are_read(
     assert chunk_hashes(tmp_path / "out") == chunk_hashes(expected)
 
 
+@pytest.mark.parametrize("is_compressed", [False, True])
+def test_answers_that_are_too_long_to_hold_are_read(tmp_path, cluster, is_compressed):
+    data, served = weather(3, (300, 400)), tmp_path / "served"
+    zarr.consolidate_metadata(write(data, served / "in", {"time": 1}, compressors=None))
+    respond = compressing(served, tmp_path / "gz") if is_compressed else files_in(served)
+    with WebServer(respond) as web:
+        web.is_chunked = True
+        cluster.run(f"{web.origin}/in", tmp_path / "out")
+    xr.testing.assert_equal(python_api.open(tmp_path / "out"), data)
+
+
 def test_what_a_web_server_lacks_is_named(tmp_path, archives):
     write(weather(), tmp_path / "plain", {})
     for respond, source, problem in [

@@ -300,10 +300,11 @@ impl GuardedClient {
         let is_head_with_token = request.method() == Method::HEAD
             && request.headers().contains_key("x-amz-security-token");
         let (signed, is_get) = (SignedRegion::of(&request), request.method() == Method::GET);
-        let mut response = self.read(request).await?;
+        let mut response = self.read(request.clone()).await?;
         // Only an object has an `ETag`. A listing needs no length.
         if is_get && response.headers().contains_key(header::ETAG) {
-            return encodings::with_length(response).await;
+            return encodings::with_length(response, self.rules.service, || self.read(request))
+                .await;
         }
         if is_head_with_token && response.status() == StatusCode::BAD_REQUEST {
             signed.check(response.status(), response.headers(), None)?;
@@ -319,7 +320,8 @@ impl GuardedClient {
         let mut response = self.read(request.clone()).await?;
         let status = response.status().as_u16();
         if request.method() == Method::GET {
-            response = encodings::decoded(response).await?;
+            response =
+                encodings::with_length(response, Service::Web, || self.read(request)).await?;
         } else if [403, 405, 501].contains(&status) || encodings::hides_size(&response) {
             response = self.head_by_get(request).await?;
         }
@@ -345,7 +347,7 @@ impl GuardedClient {
         if encodings::is_encoded(&response) && response.status() == StatusCode::PARTIAL_CONTENT {
             response = self.read(request).await?;
         }
-        let mut response = encodings::decoded(response).await?;
+        let mut response = encodings::as_head(response).await?;
         if let Some(size) = object_size(response.headers()) {
             response.headers_mut().insert(header::CONTENT_LENGTH, size.into());
             *response.status_mut() = StatusCode::OK;
