@@ -200,3 +200,35 @@ def test_the_growing_last_month_of_monthly_maxima_hides_no_loss(cluster, tmp_pat
     result.check_refuses(blanked(DATA, 740, 1, 1), "1 are missing now")
     result.update(blanked(DATA, slice(750, 752)).isel(time=slice(755)))
     result.update(blanked(DATA, slice(750, 752)))
+
+
+THREE_YEARS = xr.date_range("2010", "2012-12-31")
+PADDED = {
+    "comparison": lambda data: hot_days(data.reindex(time=THREE_YEARS)),
+    "mean": lambda data: yearly(data.t2m.reindex(time=THREE_YEARS)).mean(),
+    "repeated step": lambda data: hot_days(data.reindex(time=THREE_YEARS, method="ffill")),
+}
+
+
+@pytest.mark.parametrize("request_", PADDED.values(), ids=PADDED)
+def test_steps_that_take_the_place_of_padding_hide_no_loss(cluster, tmp_path, request_):
+    result = Result(cluster, tmp_path, request_)
+    result.update(DATA.isel(time=slice(761)))
+    result.check_refuses(blanked(DATA, 740, 1, 1))
+    result.update(DATA + 1)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=gridshift.GridshiftError, reason="the repeated last step is counted"
+)
+def test_the_step_that_a_lead_gains_may_have_gaps(cluster, tmp_path):
+    result = Result(cluster, tmp_path, lambda data: yearly((data.t2m > 290).shift(time=-1)).sum())
+    result.update(DATA.isel(time=slice(761)))
+    result.update(blanked(DATA, 761, 1, 1))
+
+
+@pytest.mark.xfail(strict=True, reason="a stage that groups no dates does not know its padding")
+def test_steps_that_take_the_place_of_padding_hide_no_loss_from_a_filled_copy(cluster, tmp_path):
+    result = Result(cluster, tmp_path, lambda data: data.t2m.reindex(time=THREE_YEARS).fillna(0))
+    result.update(DATA.isel(time=slice(761)))
+    result.check_refuses(blanked(DATA, 740, 1, 1))

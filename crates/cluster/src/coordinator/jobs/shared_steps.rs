@@ -6,7 +6,7 @@
 //!                  └ the result's span  ┘
 //! ```
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use gridshift_formats::EarlierInputs;
 use gridshift_grid::{Region, index::total};
@@ -66,6 +66,14 @@ pub(super) struct Match {
     pub new: Vec<Overlap>,
     /// Whether `old` have read the shared elements of `new`. Otherwise they only resemble them, if there are any.
     pub is_exact: bool,
+    /// If the request pads its source to a fixed length, the whole sub-shuffles that are as large as `old`.
+    pub padded: Vec<SubShuffle>,
+}
+
+impl Match {
+    fn new(stage: usize, old: Vec<InputCounts>, new: Vec<Overlap>, is_exact: bool) -> Self {
+        Self { stage, old, new, is_exact, padded: Vec::new() }
+    }
 }
 
 fn elements_of(old: &InputCounts) -> u64 {
@@ -117,12 +125,7 @@ fn take_matches(stage: usize, old: &mut Vec<InputCounts>, new: Vec<Overlap>) -> 
     let (mut matches, mut others) = (Vec::new(), Vec::new());
     for own in new {
         match old.iter().position(|old| own.resembles(old)) {
-            Some(at) => matches.push(Match {
-                stage,
-                old: vec![old.remove(at)],
-                new: vec![own],
-                is_exact: true,
-            }),
+            Some(at) => matches.push(Match::new(stage, vec![old.remove(at)], vec![own], true)),
             None => others.push(own),
         }
     }
@@ -131,7 +134,7 @@ fn take_matches(stage: usize, old: &mut Vec<InputCounts>, new: Vec<Overlap>) -> 
         let elements = total(stripes.map(|own| own.shared.elements()));
         if elements > 0 && elements == elements_of(&whole) {
             let new = others.extract_if(.., |own| own.is_stripe_of(&whole)).collect();
-            matches.push(Match { stage, old: vec![whole], new, is_exact: true });
+            matches.push(Match::new(stage, vec![whole], new, true));
         } else {
             old.push(whole);
         }
@@ -144,19 +147,42 @@ fn take_matches(stage: usize, old: &mut Vec<InputCounts>, new: Vec<Overlap>) -> 
             (sum, start) = (sum - u128::from(elements_of(&old[start])), start + 1);
         }
         if wanted > 0 && sum == wanted.into() {
-            matches.push(Match {
-                stage,
-                old: old.drain(start..=end).collect(),
-                new: others,
-                is_exact: true,
-            });
+            matches.push(Match::new(stage, old.drain(start..=end).collect(), others, true));
             return matches;
         }
     }
     // A manifest of 0.8.0 does not tell the size of overlapping tiles.
     if wanted > 0 && old.iter().any(|own| own.stored.is_none()) {
-        matches.push(Match { stage, old: Vec::new(), new: others, is_exact: false });
+        matches.push(Match::new(stage, Vec::new(), others, false));
     }
+    matches
+}
+
+/// The matches whose padding has given way to new steps. There are some only if the source has grown over `span`
+/// while `stage` has kept its size, as after a `reindex` to fixed dates.
+fn padded_matches(
+    plan: &PhysicalPlan,
+    stage: usize,
+    span: [f64; 3],
+    old: &[InputCounts],
+) -> Vec<Match> {
+    let whole = overlaps(plan, stage, ALL_DATES, 0);
+    let count = whole.len();
+    let mut matches = take_matches(stage, &mut old.to_vec(), whole);
+    matches.retain(|found| found.is_exact);
+    if matches.iter().map(|found| found.new.len()).sum::<usize>() < count {
+        return Vec::new();
+    }
+    let mut shared: BTreeMap<_, _> = overlaps(plan, stage, span, 0)
+        .into_iter()
+        .map(|own| (own.sub_shuffle.index, own))
+        .collect();
+    matches.retain_mut(|found| {
+        found.padded = found.new.drain(..).map(|own| own.sub_shuffle).collect();
+        found.new.extend(found.padded.iter().filter_map(|own| shared.remove(&own.index)));
+        let is_partly_shared = found.new.iter().any(|own| !own.added.is_empty());
+        is_partly_shared || (1..found.padded.len()).contains(&found.new.len())
+    });
     matches
 }
 
@@ -174,10 +200,13 @@ pub(super) fn source_variables(stage: &Stage) -> Vec<&str> {
 pub(super) fn all_matches(plan: &PhysicalPlan, earlier: EarlierInputs) -> Vec<Match> {
     let (EarlierInputs { sub_shuffles: mut old, spans, variables }, mut all) =
         (earlier, Vec::new());
+    let mut padded = Vec::new();
     for stage in 0..plan.stages().len() {
         let names = source_variables(&plan.stages()[stage]);
         match &spans {
             Some(spans) if !names.is_empty() => {
+                let grown = spans.iter().filter(|[_, last, latest]| last < latest);
+                padded.extend(grown.flat_map(|&span| padded_matches(plan, stage, span, &old)));
                 let spans = spans.iter().chain(spans.is_empty().then_some(&ALL_DATES));
                 for (span, lag) in spans.flat_map(|&span| with_lags(&plan.stages()[stage], span)) {
                     let mut new = overlaps(plan, stage, span, lag);
@@ -194,11 +223,11 @@ pub(super) fn all_matches(plan: &PhysicalPlan, earlier: EarlierInputs) -> Vec<Ma
             None if variables.iter().any(|name| names.contains(&name.as_str())) => {
                 all.extend(overlaps(plan, stage, ALL_DATES, 0).into_iter().map(|own| {
                     let old = old.iter().filter(|old| own.may_be_renamed(old)).cloned().collect();
-                    Match { stage, old, new: vec![own], is_exact: false }
+                    Match::new(stage, old, vec![own], false)
                 }));
             }
             _ => {}
         }
     }
-    all
+    all.into_iter().chain(padded).collect()
 }

@@ -65,12 +65,8 @@ impl FinalCheck {
             let stage = &job.plan().physical.stages()[found.stage];
             let mut comparison =
                 InputComparison { check: self, job, manifests, stage, found, counted: None };
-            let mut loss = comparison.lost_elements().await?;
-            if loss.is_none() {
-                loss = comparison.lost_stored_values().await?;
-            }
-            if loss.is_some() {
-                return Ok(loss);
+            if let Some(loss) = comparison.loss().await? {
+                return Ok(Some(loss));
             }
         }
         Ok(None)
@@ -78,6 +74,16 @@ impl FinalCheck {
 }
 
 impl InputComparison<'_> {
+    async fn loss(&mut self) -> Result<Option<String>, Failure> {
+        if !self.found.padded.is_empty() {
+            return self.lost_beside_padding().await;
+        }
+        match self.lost_elements().await? {
+            None => self.lost_stored_values().await,
+            loss => Ok(loss),
+        }
+    }
+
     fn manifest(&self, own: &Overlap) -> &ManifestSummary {
         &self.manifests[own.sub_shuffle.index as usize]
     }
@@ -172,6 +178,35 @@ impl InputComparison<'_> {
                 "{name} lacks {count} values for {steps}, which the request hides. The result has no count of the \
                  same values, so it may have had those"
             ),
+        }))
+    }
+
+    /// Compares the steps before a request's padding. The result has counted both together, so all of the padding
+    /// is taken to have been missing. That is exact for NaN, and otherwise errs towards a refusal (journal 4351).
+    async fn lost_beside_padding(&mut self) -> Result<Option<String>, Failure> {
+        let (Match { old, new, padded, .. }, pipeline) = (self.found, &self.stage.pipeline);
+        let manifests = padded.iter().map(|own| &self.manifests[own.index as usize]);
+        let with_padding = manifests.map(|own| Recount::of(own).stored_missing).sum();
+        if is_elementwise(self.stage) && !pipeline.may_hide_missing()
+            || self.located_before() == Some(with_padding)
+        {
+            return Ok(None);
+        }
+        let missing_in = |own: &InputCounts| {
+            own.stored
+                .map_or(own.counts.planned.saturating_sub(own.counts.valid), |own| own.missing)
+        };
+        let padding = total(padded.iter().map(|own| pipeline.stored_values(&own.region())))
+            .saturating_sub(total(new.iter().map(|own| pipeline.stored_values(&own.shared))));
+        let lacked = total(old.iter().map(missing_in)).saturating_sub(padding);
+        let count = self.count_shared_steps().await?.stored_missing.count;
+        let (name, steps) = self.names();
+        Ok((count > lacked).then(|| {
+            format!(
+                "{name} lacks {count} values for {steps}, of which the result may have had {}. The request pads \
+                 its source, and the padding was counted with it",
+                count - lacked
+            )
         }))
     }
 
