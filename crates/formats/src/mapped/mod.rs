@@ -12,6 +12,7 @@
 
 mod fetch;
 mod operand;
+mod overlap;
 mod stored;
 mod weighted;
 
