@@ -1,8 +1,10 @@
 """An Icechunk repository as DEST, judged by Icechunk's own package."""
 
+import contextlib
 import datetime
 import os
 import pickle
+import shutil
 import time
 
 import icechunk
@@ -244,9 +246,14 @@ def test_a_commit_that_icechunk_replaces_is_made_again(cluster, source, dest):
     new = head.rename(dest.with_name("their head"))
     head.write_bytes(old)
     os.utime(snapshot := dest / "snapshots" / theirs, (time.time() + 3600,) * 2)
-    with Held(snapshot) as held:
-        job = cluster.submit(source, dest, *MAX, "--update")
-        held.wait_for_reader()
+    shutil.copy2(snapshot, copy := dest.with_name("their snapshot"))
+    with contextlib.ExitStack() as stack:
+        # The job looks at that snapshot before its swap, and again after it.
+        with Held(snapshot) as first_look:
+            job = cluster.submit(source, dest, *MAX, "--update")
+            first_look.wait_for_reader()
+            second_look = stack.enter_context(Held(copy.replace(snapshot)))
+        second_look.wait_for_reader()
         assert head.read_bytes() != old
         new.replace(head)
     cluster.wait(job)
