@@ -189,7 +189,7 @@ def test_steps_that_may_be_one_period_need_an_option(tmp_path, case):
 
 @pytest.mark.parametrize("case", SOUND)
 def test_one_series_needs_no_option(tmp_path, case):
-    time_gaps = "recurring" if case.startswith(("summers", "days of januaries")) else "error"
+    time_gaps = "recurring" if case.startswith("summers") or "januaries" in case else "error"
     source = gridshift.source(write_files(tmp_path, SOUND[case]), time_gaps=time_gaps)
     check_each_step_counts(SOUND[case], source)
 

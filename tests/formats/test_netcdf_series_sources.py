@@ -416,3 +416,26 @@ def test_no_year_is_added_before_one_whose_first_window_was_cut_short(store, add
 
     assert add(means(YEARS.sel(time="2020"), "2020"))
     assert not add(means(YEARS, "2019"))
+
+
+@pytest.mark.parametrize(("days", "is_taken"), [(350, False), (365, True)])
+def test_a_year_that_a_mask_has_picked_must_be_whole(store, add, days, is_taken):
+    def total(data, year):
+        t2m = store("in.zarr", data, time=73)
+        return t2m.sel(time=t2m.time.dt.year == year).resample(time="YS").sum()
+
+    assert add(total(YEARS.isel(time=slice(days)), 2019))
+    assert add(total(YEARS, 2020)) == is_taken
+
+
+WITHIN_A_YEAR = {
+    "window": lambda year: year.rolling(time=5, center=True, min_periods=1).mean(),
+    "weeks": lambda year: year.resample(time="7D").mean(),
+    "anomaly": lambda year: year - year.mean("time"),
+}
+
+
+@pytest.mark.parametrize("request_", WITHIN_A_YEAR.values(), ids=WITHIN_A_YEAR)
+def test_a_year_that_is_selected_first_needs_no_later_step(store, add, request_):
+    assert add(request_(store("in.zarr", YEARS.sel(time="2019"), time=73).sel(time="2019")))
+    assert add(request_(store("in.zarr", YEARS, time=73).sel(time="2020")))

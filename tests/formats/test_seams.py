@@ -279,3 +279,17 @@ def test_bounds_show_that_every_second_file_is_missing(tmp_path, how, freq):
         with is_refused():
             total(join(some))
     assert total(join(files[::2], time_gaps="allow")) == 4
+
+
+@pytest.mark.parametrize("how", JOINS)
+def test_an_hour_in_every_three_recurs_even_within_one_day(tmp_path, how):
+    def step(at):
+        time = ("time", hours[[at]], {"bounds": "bounds"}, {"units": "hours since 2000-01-01"})
+        bounds = ("time", "side"), [hours[at - 1 : at + 1]]
+        return ONES.isel(time=[0]).assign_coords(time=time).assign(bounds=bounds)
+
+    hours = xr.date_range("2001", periods=24, freq="h")
+    join, files = JOINS[how], save(tmp_path, [*map(step, range(1, 24, 3))])
+    assert total(join(files, time_gaps="recurring")) == 8
+    with is_refused():
+        total(join(files[:3] + files[4:], time_gaps="recurring"))

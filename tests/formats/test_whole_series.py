@@ -266,3 +266,18 @@ def test_a_step_that_every_forecast_lacks_is_noticed(tmp_path, cluster):
             (folder / f"{day}_{step}.grib").write_bytes(field)
     cluster.run(folder, tmp_path / "out", "--reduce=sum", "--over=step", status=2)
     cluster.run(folder, tmp_path / "out", "--reduce=sum", "--over=time")
+
+
+@pytest.mark.parametrize(("lacking", "status"), [(None, 0), (5, 2), (21, 2), (54, 2)])
+def test_the_steps_of_forecasts_may_widen(tmp_path, cluster, lacking, status):
+    steps = [*range(12), *range(12, 36, 3), *range(36, 73, 6)]
+    fields = (
+        message(FIELD, dataDate=20200100 + day, step=step)
+        for day in (1, 2)
+        for step in steps
+        if step != lacking
+    )
+    (folder := tmp_path / "in").mkdir()
+    for number, field in enumerate(fields):
+        (folder / f"{number}.grib").write_bytes(field)
+    cluster.run(folder, tmp_path / "out", "--reduce=max", "--over=step", status=status)

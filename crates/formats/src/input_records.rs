@@ -9,8 +9,8 @@ use std::{
     ops::Range,
 };
 
-use gridshift_grid::{Dataset, Times, keyword_enum};
-use gridshift_plan::{LogicalPlan, PhysicalPlan, for_all_periods, operator::Selector};
+use gridshift_grid::{Dataset, DateComponent, Times, keyword_enum};
+use gridshift_plan::{LogicalPlan, PeriodSelections, PhysicalPlan, operator::Selector};
 use gridshift_storage::StoreProvider;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -56,6 +56,9 @@ pub struct InputRecord {
 struct OpenEnds {
     dim: String,
     period: Selector,
+    /// See [`PeriodSelections::dates`].
+    #[serde(default)]
+    dates: Vec<Selector>,
     has_first: bool,
     has_last: bool,
 }
@@ -69,14 +72,16 @@ impl OpenEnds {
         name: &str,
         runs: &[Range<u64>],
     ) -> bool {
-        let count = dates_of(dataset, name).map_or(1, Times::count);
+        let Some(times) = dates_of(dataset, name) else { return false };
         let before =
             runs.first().filter(|_| self.has_first).and_then(|run| run.start.checked_sub(1));
-        let after = runs.last().map(|run| run.end).filter(|&step| self.has_last && step < count);
+        let after =
+            runs.last().map(|run| run.end).filter(|&step| self.has_last && step < times.count());
         let is_gained =
             |run: &Range<u64>| before.iter().chain(&after).any(|step| run.contains(step));
-        let reads = || {
-            let all = for_all_periods(dataset, request, &self.dim).ok()?;
+        let reads = |keeps_positions| {
+            let selections = PeriodSelections::of(dataset, request, &self.dim).ok()?;
+            let all = selections.plan_with(&self.dates, keeps_positions).ok()?;
             let has_period = |&output: &usize| {
                 let period = all.selecting(&[output], &self.dim, &self.period);
                 period.is_ok_and(|own| PhysicalPlan::new(dataset, &own).is_ok())
@@ -84,7 +89,13 @@ impl OpenEnds {
             (0..all.output_count()).find(has_period)?;
             Some(reads_of(dataset, &plan_of_period(dataset, &all, &self.dim, &self.period).ok()?))
         };
-        let reads = before.or(after).and_then(|_| reads()).unwrap_or_default();
+        let reads = before.or(after).and_then(|_| reads(true).or_else(|| reads(false)));
+        let Some(reads) = reads else {
+            // The request holds only for its own dates, so all that is known is whether a year was cut.
+            let year = |step| times.component(DateComponent::Year, step);
+            return before.is_some_and(|step| year(step) == year(step + 1))
+                || after.is_some_and(|step| year(step) == year(step - 1));
+        };
         reads.iter().any(|((own, _), runs)| own == name && runs.iter().any(is_gained))
     }
 }
@@ -126,6 +137,8 @@ pub fn record_inputs(
         let values = hashes.of(Hashed::Values, &with_values)?;
         found.insert((name, cells), (versions, values, with_values));
     }
+    let selections = PeriodSelections::of(dataset, request, dim);
+    let chosen = selections.map(|own| own.dates()).unwrap_or_default();
     let records_of = |((name, cells), runs): &StageRead, period: Option<&Selector>| {
         let (versions, values, with_values) = &found[&(name, cells)];
         let (hashed, listed): (Vec<_>, Vec<_>) =
@@ -138,7 +151,7 @@ pub fn record_inputs(
             let count = dates_of(dataset, name)?.count();
             let (has_first, has_last) = (runs.first()?.start == 0, runs.last()?.end == count);
             let period = period.filter(|_| has_first || has_last)?.clone();
-            Some(OpenEnds { dim: dim.into(), period, has_first, has_last })
+            Some(OpenEnds { dim: dim.into(), period, dates: chosen.clone(), has_first, has_last })
         };
         let records =
             both.into_iter().filter(|(runs, _)| !runs.is_empty()).map(|(runs, has_values)| {

@@ -50,8 +50,9 @@ mod weighting;
 pub use bound::{
     OutputLabels,
     graph::AxisRole,
+    other_periods::PeriodSelections,
     output_labels, pinned_coordinates, pins_coordinates,
-    recipe::{for_all_periods, recipes},
+    recipe::recipes,
     scan::{SCALAR_AXIS, is_scalar},
     write::ResultArray,
 };

@@ -76,12 +76,12 @@ impl Times {
         place: impl Fn(u64) -> String,
     ) -> Vec<FileGap> {
         let phases = Cycle::ALL.map(|_| OnceCell::new());
-        let uneven_step =
-            (!starts.is_empty() && !self.is_mostly_even()).then(|| self.uneven_step(starts));
+        let is_uneven = !starts.is_empty() && !self.is_mostly_even();
         let (mut gaps, mut earlier_start) = (Vec::new(), 0);
-        if uneven_step.is_some() && may_recur {
+        if is_uneven && may_recur {
             return gaps;
         }
+        let uneven_step = (is_uneven && !self.only_widens()).then(|| self.uneven_step(starts));
         let ends = || starts.iter().copied().chain([self.count()]);
         let files = std::iter::once(0).chain(ends()).zip(ends());
         let longest_file = LazyCell::new(|| {
@@ -92,8 +92,10 @@ impl Times {
             let file = std::mem::replace(&mut earlier_start, index)..index;
             let usual = uneven_step.or_else(|| self.step_beside(index));
             let is_far_apart = |&length: &CalendarNanos| {
-                usual.unwrap_or(self.distance_to(index)) as f64
-                    >= MIN_GAP * (length + 2 * rounding) as f64
+                let distance = usual.unwrap_or(self.distance_to(index));
+                // Such cells are the same part of every day, even if the series is too short to show that.
+                let recurs = may_recur && DAY.checked_rem(distance) == Some(0);
+                !recurs && distance as f64 >= MIN_GAP * (length + 2 * rounding) as f64
             };
             let by_bounds = cell.filter(is_far_apart);
             let Some(step) = by_bounds.or(usual) else { continue };
@@ -214,6 +216,12 @@ impl Times {
                 .is_some_and(|(most, least)| most - least <= 2 * rounding)
         };
         (1..instants.len()).all(is_even)
+    }
+
+    /// Whether the steps come in runs of equal ones, each longer than the one before, as a forecast's do.
+    fn only_widens(&self) -> bool {
+        let distances: Vec<_> = (1..self.count()).map(|index| self.distance_to(index)).collect();
+        distances.is_sorted() && distances.chunk_by(PartialEq::eq).all(|run| run.len() > 1)
     }
 
     fn is_mostly_even(&self) -> bool {

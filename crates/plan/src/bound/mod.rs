@@ -19,6 +19,7 @@ mod links;
 mod lookup;
 mod map;
 mod operators;
+pub(crate) mod other_periods;
 mod partial_sums;
 pub(crate) mod parts;
 pub(crate) mod periods;

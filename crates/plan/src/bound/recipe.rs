@@ -99,30 +99,6 @@ pub fn recipes(
     Ok(hashes.map(|hash| format!("{hash:032x}")).collect())
 }
 
-/// `plan` without the selections along `dim` that choose the periods of its result. Those of a baseline stay.
-pub fn for_all_periods(
-    dataset: &Dataset,
-    plan: &LogicalPlan,
-    dim: &str,
-) -> Result<LogicalPlan, InvalidRequest> {
-    let (graph, yielded) = super::operators::bind_operators(Graph::new(dataset), plan)?;
-    let has_dim =
-        |id: &OperatorId| yielded[*id].iter().any(|array| array.axis(&graph, dim).is_some());
-    let last: BTreeSet<_> = plan.write().outputs.iter().map(|output| output.input).collect();
-    let (mut operators, mut open) = (plan.operators().to_vec(), last.clone());
-    while let Some(id) = open.pop_last() {
-        open.extend(operators[id].inputs().into_iter().filter(has_dim));
-        // Positions further up are those of a lag.
-        if let Operator::Select(select) = &mut operators[id]
-            && select.dim == dim
-            && (last.contains(&id) || !matches!(select.by, Selector::Indices(..)))
-        {
-            select.by = Selector::Indices(None, None);
-        }
-    }
-    LogicalPlan::new(operators)
-}
-
 /// Hashes a plan in one of those ways.
 #[derive(Clone, Copy)]
 struct Hasher<'a> {
