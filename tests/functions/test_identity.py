@@ -273,13 +273,13 @@ def test_without_a_version_a_half_finished_result_is_not_resumed(way, cluster, t
 @pytest.mark.parametrize("version", [None, "1"])
 def test_a_running_job_is_joined_only_with_a_version(version, cluster, tmp_path):
     def waiting(values, axis):
-        while not (tmp_path / "go").exists():
+        # A file that the function tested itself would be part of its request.
+        while subprocess.call(["test", "-e", tmp_path / "go"]):
             time.sleep(0.02)
         return values.max(axis)
 
-    limited = gridshift.function(
-        waiting, version=version, memory="100MiB", dtype="float32", per_cell=True
-    )
+    options = {"dtype": "float32", "per_cell": True, "reads_elsewhere": True}
+    limited = gridshift.function(waiting, version=version, memory="100MiB", **options)
     lazy, dest = synthetic().reduce(limited, "time"), tmp_path / "out.zarr"
     first = lazy.submit(dest, cluster=cluster.location)
     if version:

@@ -1,11 +1,11 @@
 //! Random scenarios, which find the combinations of faults that nobody thought of.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use gridshift_events::{Event::*, ShardLossCause};
 use gridshift_sim::{
-    EventPattern, FaultKind, FaultPhase, InputStore, Scenario, SimEvent::*, Sweep, pattern, run,
-    sweep,
+    ChunkFault, EventPattern, FaultKind, FaultPhase, InputStore, Scenario, SimEvent::*, Sweep,
+    pattern, run, sweep,
 };
 
 /// The mechanisms that depend on how the input is read.
@@ -66,13 +66,43 @@ fn assert_passed_and_covered(sweep: &Sweep) {
     assert!(sweep.coverage.values().all(|&runs| runs > 0), "{:#?}", sweep.coverage);
 }
 
+/// Like [`sweep`]. A chunk that changes at a random time seldom does so while its job runs. So the first
+/// seeds run again, with a chunk that changes at some point of the run that they would have without that.
+fn sweep_with_changes(
+    seeds: Range<u64>,
+    draw: impl Fn(u64) -> Scenario + Sync,
+    patterns: &[EventPattern],
+) -> Sweep {
+    let with_fault = |seed, chunk_fault| {
+        let mut scenario = Scenario { faults: Vec::new(), ..draw(seed) };
+        scenario.workloads.iter_mut().for_each(|workload| workload.chunk_fault = chunk_fault);
+        scenario
+    };
+    let changing = |seed: u64| {
+        let report = run(&with_fault(seed, None));
+        let times_s = |pattern| report.times_s(&pattern);
+        let first_s = times_s(pattern!(Engine(LeaderStarted { .. }))).first().copied();
+        let last_s = times_s(pattern!(ManifestWritten { .. })).last().copied();
+        let share = [0.3, 0.6, 0.9, 1.0][seed as usize % 4];
+        let at_s = first_s.zip(last_s).map_or(0.0, |(first, last)| first + share * (last - first));
+        with_fault(seed, Some(ChunkFault::Rewritten(Duration::from_secs_f64(at_s))))
+    };
+    let changed = sweep(seeds.start..seeds.start + 32, changing, patterns);
+    let mut all = sweep(seeds, &draw, patterns);
+    all.violations.extend(changed.violations);
+    for (pattern, runs) in changed.coverage {
+        *all.coverage.entry(pattern).or_default() += runs;
+    }
+    all
+}
+
 /// One seed in six is a rolling restart that may drop its other faults. With 1,200 seeds, a
 /// thousand keep all of theirs. `mutants.py` runs the same range.
 #[test]
 fn random_scenarios_keep_every_promise() {
     let patterns: Vec<_> =
         [input_mechanisms(), other_mechanisms(), faults()].into_iter().flatten().collect();
-    assert_passed_and_covered(&sweep(0..1200, Scenario::draw, &patterns));
+    assert_passed_and_covered(&sweep_with_changes(0..1200, Scenario::draw, &patterns));
 }
 
 #[test]
@@ -81,7 +111,7 @@ fn every_promise_is_kept_when_the_input_is_prefetched() {
         let stores = [InputStore::CompressedObjects, InputStore::UncompressedObjects];
         Scenario { input_store: stores[seed as usize % 2], ..Scenario::draw(seed) }
     };
-    assert_passed_and_covered(&sweep(2000..2400, draw, &input_mechanisms()));
+    assert_passed_and_covered(&sweep_with_changes(2000..2400, draw, &input_mechanisms()));
 }
 
 #[test]
@@ -101,7 +131,7 @@ fn every_promise_is_kept_by_requests_with_several_branches() {
         pattern!(Engine(ShardLost { cause: ShardLossCause::FeedbackFailed, .. })),
         pattern!(Engine(JobEnded { error: Some(it), .. }) if it.contains("has changed since")),
     ];
-    assert_passed_and_covered(&sweep(0..300, draw, &patterns));
+    assert_passed_and_covered(&sweep_with_changes(0..300, draw, &patterns));
 }
 
 #[test]
@@ -131,7 +161,7 @@ fn every_promise_is_kept_when_kept_blocks_are_replayed() {
 #[test]
 fn every_promise_is_kept_under_random_settings() {
     let seeds = Scenario::TESTED_SEEDS_WITH_TUNING;
-    assert_passed_and_covered(&sweep(seeds, Scenario::draw, &input_mechanisms()));
+    assert_passed_and_covered(&sweep_with_changes(seeds, Scenario::draw, &input_mechanisms()));
 }
 
 #[test]
