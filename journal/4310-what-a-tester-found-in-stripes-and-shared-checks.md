@@ -13,7 +13,7 @@ Real stripes need chunks of 16 MiB, which makes each trial slow. A build that wa
 | Random programs beside xarray | 40 seeds of 12 | Equal |
 | Sequences of regions on a cache, with and without a declaration or a local cache: both conventions of longitude, descending axes, three orders of axes, corrections in between | 18 seeds of 12 | xarray's values, and the bytes of a cold run |
 | Bursts of overlapping regions, one of them cancelled | 6 seeds of 14 | Equal |
-| Appends, corrections, gaps and lost chunks, then an update, striped and whole; half begun by 0.8.0 | 20 seeds of 6, and as many after the fix | Find 2 |
+| Appends, corrections, gaps and lost chunks, then an update, striped and whole; half begun by 0.8.0 | 20 seeds of 6, and 20 after the fix | Find 2 |
 | A chunk replaced between two stripes, a lost node, a cancel, an append; plain, update and Icechunk | 15 | As promised |
 | `plan` beside 0.8.0's, on four large layouts | 29 requests each | Never over 1.12 times the bytes or 1.1 times the memory, except with `auto` |
 | Real chunks of 32 MiB on a node with the least memory, with Blosc blocks up to the whole chunk | 5 encodings | Within the budget |
@@ -23,7 +23,7 @@ Real stripes need chunks of 16 MiB, which makes each trial slow. A build that wa
 ## Finds
 
 1. **A denied chunk's statistics were served.** A successful attempt vouches for all the inputs of its job's sub-shuffle. But an attempt now precomputes only the cells that are missing, and may read only half of the chunks. The other half then came from the cache with no check. Neither change was wrong alone. Now such an attempt vouches for nothing. This was found by reading which attempts confirm access.
-2. **The first update of a result of 0.8.0 was refused, though its source was unchanged.** A formula's result without counts may be updated if its inputs still have their versions. That was asked only of one sub-shuffle, and all stripes of all years fell into one comparison. Now a year is compared with its own stripes.
+2. **The first update of a result of 0.8.0 was refused, though its source was unchanged.** A formula's result without counts may be updated if its inputs still have their versions. That was asked only of one sub-shuffle, and all stripes of all years fell into one comparison. Now a year is compared with its own stripes. If 0.8.0 read the files within seconds of their being written, the update can still need `allow_loss` once: 2 of 20 trials did, and both passed once the files counted as at rest.
 3. **A third of the daily updates of a young copy in series would be refused.** `auto` took what the present length of time left of 4 MiB. So each append gave other chunks of nearly the same size, and of exactly an earlier size on 120 of 365 days (calculated from the plans), which an earlier reader would misread. With `time=-1` it was 23 of 200. For updates, `auto` now goes by the length that was asked for, or else by the next power of two.
 4. **Open: stripes can turn shards of 3 x 4 chunks into 4 x 3.** The update is then refused for the same reason, in 1 of 14 usual layouts. Shards are chosen after stripes, and must divide them. Choosing them first would keep every result's files as in 0.8.0, but would leave fewer and higher stripes, and there was no time to measure that.
 
