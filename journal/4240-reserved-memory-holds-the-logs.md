@@ -41,7 +41,7 @@ In two more runs of the old build the job ended before the kill. The first figur
 ## What failed
 
 - **The first build read 1.19 and 1.23 for one lost node.** I blamed eviction by large finishing workspaces. In fact two readers with small shards had failed to reserve their index for a moment, had not logged one feedback message, and so kept no filtered block after it. The index now grows ahead of need, and feedback displaces the oldest block.
-- **Runs need up to an eighth more than the file did,** and that took the slack in which a small job used to start beside one of several passes. A test caught it. Such jobs now leave that slack again, so each of their passes holds a ninth less than in 0.8.0 (calculated).
+- **Runs need up to an eighth more than the file did,** and that took the slack in which a small job used to start beside one of several passes. A test caught it. Such jobs now leave that slack again, so each of their passes holds up to a fifth less than in 0.8.0 ([4330](4330-testing-lent-memory.md)).
 - **Daily chunks are still read twice** on two nodes of 96 MiB. With 365 draws, bounds that miss once in 1e10 enclose 11% of the values, which is no less than the top k. Twice that is the least that an owner can work in, and the nodes have 12%. No log helps, since the unfiltered blocks of the second pass are larger than the memory.
 
 On the way: an entry was queued for every owner with a shard between its first and its last. With two shards an owner, each reader loaded about a thousand such parcels in a job without any loss, and sent nothing of them. New entries now go only to the owners of their shards. I did not time that.

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 import xarray as xr
 
+from support import gridshift
 from support.data.archives import synthetic
 
 YEARLY = ("--var=t2m", "--chunks=time=year,lat=20,lon=20", "--by=year")
@@ -57,3 +58,10 @@ def test_nodes_on_one_address_send_little_of_rain(tmp_path, new_cluster):
     assert outcome["bytes_sent"] < 0.2 * values.nbytes
     expected = np.quantile(values.astype("f8"), 0.9, axis=0)
     np.testing.assert_array_equal(xr.open_zarr(dest)["t2m"].squeeze(), expected)
+
+
+def test_memory_that_is_kept_for_small_jobs_costs_few_passes():
+    """A node has room for three of the 32 shards, and with a ninth less only for two."""
+    job = ("--var=t2m", "--chunks=time=year,lat=12,lon=12")
+    nodes = ("--nodes=1", "--threads=1", "--memory=72MiB", "--scratch-budget=0")
+    assert gridshift("plan", synthetic("2019..2019", "48x96"), *job, *nodes)["passes"] <= 11

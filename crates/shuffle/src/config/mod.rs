@@ -228,11 +228,14 @@ impl Sizing {
             ..free
         };
         let usual = leaving(node.short_job_bytes());
-        // Shards that take several passes would fill all of that for long, so they leave a ninth more.
+        // Shards that take several passes would fill all of that for long, so they leave a ninth more,
+        // unless a node holds so few that this would cost over a fifth of them.
         let takes_passes =
             usual.memory_bytes.saturating_mul(self.exchange.readers.into()) < self.total_bytes;
         let modest = ShardSpace { memory_bytes: usual.memory_bytes / 9 * 8, ..usual };
-        let mut spaces = takes_passes.then_some(modest).into_iter().chain([usual]);
+        let shards_in = |space: ShardSpace| space.memory_bytes / self.shard_bytes.max(1);
+        let is_modest = takes_passes && 5 * shards_in(modest) >= 4 * shards_in(usual);
+        let mut spaces = is_modest.then_some(modest).into_iter().chain([usual]);
         spaces.find(|&space| self.has_shard_room(space)).unwrap_or_else(|| leaving(0))
     }
 
