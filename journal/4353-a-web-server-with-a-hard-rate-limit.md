@@ -17,4 +17,6 @@ The third row multiplies that number by 0.7 whenever an overloaded store cuts th
 
 **`Retry-After` is slow against small bursts.** Each pause ends with a burst, of which 5 are served, and then comes the next pause. No window mends that where one request at a time already exceeds the limit. It needs requests that are paced, which was not built.
 
+Six runs with slow links made 5,171 to 5,213 requests, so the 11,000 of [4203](4203-slow-links-and-the-last-batches.md) did not recur. A listing that takes over 3 s, as on a slow link, gives way to a HEAD for each key, which would add up to 5,840. That is calculated, and not traced.
+
 Chunked and compressed bodies were cut or stalled at random, 15% of them. All 16 copies, those of calm servers included, had the right values.
