@@ -72,6 +72,8 @@ Then run `python journal/index.py`.
 - [2110](2110-the-start-of-a-job-over-the-whole-period.md) A reader had an entry for each tile of each batch, outside its budget
 - [2111](2111-why-small-results-have-more-files.md) A yearly p90 and a zonal mean keep more files than their bytes need
 - [3884](3884-one-call-of-a-function-is-in-one-stage.md) One call of a function is computed in one stage
+- [4130](4130-stripes.md) Clipped inputs and stripes
+- [4134](4134-a-copy-in-series.md) A copy in series, and what `auto` means
 
 ## Selections, labels and coordinates
 
@@ -145,6 +147,7 @@ Then run `python journal/index.py`.
 - [3883](3883-functions-declare-what-they-need.md) `per_cell=True` and `setup=` replace the tests that guessed them
 - [4020](4020-all-outputs-of-a-call-are-one-operator.md) All outputs of one call are one operator
 - [4021](4021-listings-programs-and-the-network.md) The watch on a function's reads covers listings, programs and the network
+- [4264](4264-what-else-a-function-depends-on.md) Settings of the standard library, tested files, and random outputs
 
 **Measurements and checks**
 
@@ -169,6 +172,9 @@ Then run `python journal/index.py`.
 - [1645](1645-packed-ranges-daymet-and-units.md) Packed ranges, Daymet, and units
 - [3861](3861-a-migrated-zarr-store-lost-its-mask.md) A store lost its mask in `zarr migrate v3`
 - [3862](3862-a-copy-dropped-its-text.md) A copy dropped its variables of text
+- [4110](4110-fetching-only-the-parts-of-a-chunk.md) Fetching only the parts of a chunk
+- [4111](4111-the-inner-chunks-of-a-shard-come-together.md) The inner chunks of a shard come together
+- [4300](4300-testing-the-reader-of-parts.md) Testing the reader of parts
 
 **Measurements and checks**
 
@@ -193,6 +199,8 @@ Then run `python journal/index.py`.
 - [1741](1741-files-alternate-only-if-they-hold-instants.md) Files alternate only if they say that they hold instants
 - [3840](3840-every-seam-between-files-is-checked.md) Every seam between files is checked
 - [4040](4040-what-a-tester-found-at-the-seams.md) Gaps and omissions that the first fixes left
+- [4263](4263-the-last-missing-files.md) Bounds, years, lead times, and periods that the source had cut short
+- [4352](4352-what-a-tester-found-in-series-and-gaps.md) What a tester found in series, gaps and functions
 
 **Measurements and checks**
 
@@ -240,6 +248,7 @@ Then run `python journal/index.py`.
 - [2100](2100-the-cycles-of-sixteen-nodes.md) Why 16 nodes were slower than at 0.6.0, and columns that fit their blocks
 - [2101](2101-frames-and-spill-on-small-nodes.md) Frames and spill on many small nodes: five savings that are not in the code
 - [4100](4100-the-design-of-parts-and-stripes.md) The design of parts and stripes
+- [4241](4241-a-rechunk-writes-while-it-reads.md) A rechunk writes one year while it reads the next
 
 **Measurements and checks**
 
@@ -271,6 +280,7 @@ Then run `python journal/index.py`.
 - [2003](2003-what-the-sweep-still-misses.md) The requests of the sweep that are still slow, and the floor of each
 - [2133](2133-the-timings-of-release-0-7-0.md) The timings of release 0.7.0, beside their targets
 - [3960](3960-where-the-time-goes-at-full-size.md) Where the main job's time goes at full size
+- [4103](4103-one-large-node.md) One large node: its first job, its threads, and its roofline
 
 ## Memory and disk budgets
 
@@ -280,6 +290,9 @@ Then run `python journal/index.py`.
 - [077](077-one-account-for-each-volume.md) Caches, spill and records share one account of each volume's space
 - [1403](1403-quantiles-without-a-disk.md) Quantiles in one pass on nodes without a disk
 - [1502](1502-slabs-of-huge-pages.md) Buffers smaller than a huge page come from slabs
+- [4240](4240-reserved-memory-holds-the-logs.md) Reserved memory holds the readers' logs
+- [4330](4330-testing-lent-memory.md) Testing lent memory, and widening a gang whose bounds have missed
+- [4331](4331-a-burst-spares-the-logs.md) A burst of buffers takes the free list's share before it evicts logs
 
 ## Scheduling and sharing a cluster
 
@@ -297,6 +310,8 @@ Then run `python journal/index.py`.
 - [1981](1981-the-coordinator-asks-the-caches.md) The coordinator asks the caches what they hold, and no longer guesses
 - [1982](1982-what-a-burst-waits-for.md) What a burst waits for: slower ageing, admission to the cache, and the limit of the p95
 - [2122](2122-first-batches-and-one-early-miss.md) Every member gets its first batches, and one early miss of the bounds restarts all shards
+- [4131](4131-small-gangs.md) Small gangs for stripes
+- [4222](4222-what-the-slowest-requests-wait-for.md) What the slowest requests of a busy day wait for
 
 **Measurements and checks**
 
@@ -325,6 +340,12 @@ Then run `python journal/index.py`.
 - [1980](1980-a-denser-local-cache.md) The local cache stores differences, and so holds half as much again
 - [1983](1983-access-is-checked-during-the-wait.md) A job checks its access while it waits for another job's years
 - [2123](2123-six-quantiles-on-busy-cores.md) Copies and inventory rounds held up the owner that six jobs waited for
+- [4112](4112-the-local-cache-keeps-a-regions-part.md) The local cache keeps a region's part
+- [4132](4132-bands-of-precomputed-statistics.md) Precomputed statistics in bands
+- [4133](4133-cached-results-across-the-meridian.md) Cached results for a region across the prime meridian
+- [4220](4220-one-object-answers-for-an-archive.md) One object answers for an archive, and other checks of access take turns
+- [4221](4221-lookups-that-begin-after-the-call-are-shared.md) Lookups of versions are shared, if they begin after the call
+- [4310](4310-what-a-tester-found-in-stripes-and-shared-checks.md) What a tester found in stripes and in shared checks of access
 
 ## Sources that change, resuming and upgrades
 
@@ -338,6 +359,7 @@ Then run `python journal/index.py`.
 - [1191](1191-what-an-upgrade-keeps.md) An upgrade keeps finished results, tokens, grants and declarations, and fails open jobs
 - [3842](3842-files-on-a-file-server-are-read-a-tick-after-their-listing.md) Files on a file server are read a tick after their listing
 - [3863](3863-a-plain-run-never-replaces-an-earlier-result.md) A plain run never replaces the result of an earlier release
+- [4262](4262-late-clocks-on-the-web.md) Web servers are read a tick after their listing too
 
 **Measurements and checks**
 
@@ -360,6 +382,10 @@ Then run `python journal/index.py`.
 - [3921](3921-a-409-is-no-lost-race.md) A 409 is no lost race
 - [4061](4061-two-more-ways-to-miss-another-programs-change.md) Copied metadata, and what a third writer made us forget
 - [4101](4101-the-design-of-the-transaction.md) The design of the transaction on DEST
+- [4152](4152-why-the-transaction-stopped-after-its-first-step.md) Why the redesign of the transaction stopped after its first step
+- [4170](4170-the-round-trips-of-a-first-run.md) A first run makes 40 round trips in a row, and not 78
+- [4261](4261-a-contested-head-is-moved-aside.md) A contested head is moved aside, and the log tells whose a commit is
+- [4320](4320-trying-to-lose-data-with-overlapped-and-repeated-writes.md) Trying to lose data with overlapped and repeated writes
 
 **Measurements and checks**
 
@@ -378,6 +404,9 @@ Then run `python journal/index.py`.
 - [3821](3821-a-root-lists-a-group-truly-or-not-at-all.md) A consolidated root lists a group truly, or not at all
 - [3823](3823-an-update-takes-only-its-own-manifests.md) An update takes only the manifests that its own job has written
 - [4000](4000-a-result-forgets-no-earlier-reader.md) A result forgets no earlier reader
+- [4151](4151-a-file-is-replaced-only-if-it-is-unchanged.md) In a folder, a file is replaced only if it is unchanged
+- [4260](4260-where-missing-values-lie.md) An update compares where values are missing, and counts inside concatenations
+- [4351](4351-padding-hid-a-loss-from-an-update.md) Padding hid a loss from an update
 
 ## Deleting and overwriting
 
@@ -401,6 +430,7 @@ Then run `python journal/index.py`.
 - [3822](3822-a-guard-does-not-expire.md) The guard of a stalled deletion does not expire
 - [3923](3923-an-overwrite-repeated-after-sigterm.md) An overwrite that is repeated just after SIGTERM
 - [3924](3924-a-receipt-for-each-aborted-marker.md) An aborted marker gets a receipt
+- [4150](4150-a-writer-revokes-a-late-tombstone.md) A writer revokes the tombstone of a killed deletion
 
 **Measurements and checks**
 
@@ -440,6 +470,10 @@ Then run `python journal/index.py`.
 - [1800](1800-nodes-report-silent-stores.md) Nodes report the stores that they are cut off from
 - [1940](1940-a-gain-is-measured-against-the-last-minute.md) The deadline measures a job's gain against the last minute, and a lost try gains nothing
 - [1960](1960-readers-time-the-links.md) Readers report their slowest link
+- [4102](4102-a-new-coordinator-rewrote-every-record.md) A new coordinator rewrote every job's record before it started anything
+- [4203](4203-slow-links-and-the-last-batches.md) Readers with slow links held the last batches
+- [4242](4242-finished-work-is-kept.md) Finished shards, sums and checkpoints are kept
+- [4321](4321-the-rests-of-cut-batches-were-taken-for-stragglers.md) The rests of cut batches were taken for stragglers
 
 **Measurements and checks**
 
@@ -453,6 +487,13 @@ Then run `python journal/index.py`.
 - [1362](1362-nodes-do-not-yet-report-their-stores.md) Nodes do not yet report which stores they can reach (**superseded by [1800](1800-nodes-report-silent-stores.md)**)
 - [3922](3922-one-timeout-and-why-azurite-stalled.md) One timeout no longer ends a job, and why Azurite stalled
 - [3925](3925-renewals-conflicts-and-timeouts-at-every-request.md) Renewals, conflicts and timeouts at every kind of request
+- [4200](4200-one-rule-for-late-requests.md) One rule for late requests and slow bodies
+- [4201](4201-refusals-that-come-at-any-rate.md) Refusals that come at any rate, and Retry-After
+- [4202](4202-late-writes.md) Late writes are repeated where a late copy does no harm
+- [4204](4204-chunked-answers-and-client-options.md) Chunked and compressed answers, and a bucket's client options
+- [4350](4350-answers-without-a-length-are-measured-first.md) A long answer without a length is measured first, and never held
+- [4353](4353-a-web-server-with-a-hard-rate-limit.md) A web server with a hard rate limit
+- [4360](4360-a-refused-reads-pause-is-no-queue.md) A refused read's pause is no queue
 
 ## Security, permissions and credentials
 

@@ -341,6 +341,7 @@ The design decisions are in [the journal](../README.md).
 - [3523](3523-c-code-read-users-records.md) C code decompressed users' Icechunk records in the coordinator
 - [3524](3524-reading-beyond-a-selection.md) A selection after `cumsum` or a fill read the whole dimension
 - [3525](3525-nested-files-hid-a-missing-one.md) `open_mfdataset(combine="nested")` summed across a missing file
+- [4265](4265-four-small-faults.md) A long header, a passing marker, compound attributes and units of coordinates
 
 ## xarray objects as sources
 
@@ -867,3 +868,4 @@ The design decisions are in [the journal](../README.md).
 - [3561](3561-a-group-was-killed-after-its-leader-was-reaped.md) A process group was killed after its leader had been reaped
 - [3562](3562-the-healthy-job-kept-nothing.md) The healthy job of a test kept nothing, and survived by chance
 - [3563](3563-three-weaker-tests.md) Three tests that had got weaker
+- [4104](4104-sweeps-met-a-changed-chunk-by-luck.md) The random sweeps met a chunk that changes during its job by luck
