@@ -37,9 +37,10 @@ Each order in the table of [4101](4101-the-design-of-the-transaction.md) still h
 |---|---|
 | A node with a remembered probe is held from its n-th request on, against versitygw. Meanwhile: a deletion, a deletion and another run, a rival run, the same run, a cancel, or another program's files | About 330 |
 | 0.8.0 is killed at its n-th request, and this version goes on. A resume is refused, since answers have changed, and the advised `--update` succeeds | 47 and 24 |
-| A run, two updates, a deletion and another run, with 4 to 25% of the writes late by up to 7 s | 5 |
+| A run, two updates, a deletion and another run, with 4 to 25% of the writes late by up to 7 s. Three had a region write too | 7 |
 | An update in a folder is paused or killed as it exchanges files. An attribute is set, and one or two more updates run before it wakes | 26 |
 
 The simulation's stores never ask for a probe, so it never took the paths that trust one. Now half the seeds of `dest_reuse` do, and the sweep does on one of its two kinds of S3.
+All 18,418 cases of first runs, updates and edits on that kind keep every promise, but for nine that meet the known bugs of [3981](bugs/3981-what-the-sweep-of-dest-found.md). The other kinds of store were not swept again.
 
 **A mistake of mine.** My first script made a bucket for each trial. A node keeps each bucket's connections for a while, and the tests' proxy has two threads for each, so it used up the machine's threads. Use one bucket.
