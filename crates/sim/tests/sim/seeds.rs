@@ -90,7 +90,9 @@ fn sweep_with_changes(
     let changed = sweep(seeds.start..seeds.start + 32, changing, patterns);
     let mut all = sweep(seeds, &draw, patterns);
     all.violations.extend(changed.violations);
-    for (pattern, runs) in changed.coverage {
+    // All other mechanisms must occur in the plain runs.
+    let is_of_change = |name: &str| name.contains("InputReplaced") || name.contains("has changed");
+    for (pattern, runs) in changed.coverage.into_iter().filter(|(name, _)| is_of_change(name)) {
         *all.coverage.entry(pattern).or_default() += runs;
     }
     all
