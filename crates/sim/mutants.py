@@ -84,8 +84,8 @@ MUTANTS = {
         [
             (
                 "shuffle/src/config/batches.rs",
-                "seed_from_u64(seed)",
-                "seed_from_u64(if ON { attempt.id.0 } else { seed })",
+                "random_order(&task.sub_shuffle, seed)",
+                "random_order(&task.sub_shuffle, if ON { attempt.id.0 } else { seed })",
             ),
             ("shuffle/src/checkpoint/catalog.rs", "index.blocks_hash != blocks_hash", "OLD && !ON"),
         ],
