@@ -48,8 +48,13 @@ def is_2020(values) -> bool:
     return len(values) == 366
 
 
+def is_set(flag):
+    """Asks the C library, since a file that Python tests would be part of the request."""
+    return ctypes.CDLL(None).access(bytes(flag), os.F_OK) == 0
+
+
 def wait_for(flag: Path):
-    while not flag.exists():
+    while not is_set(flag):
         time.sleep(0.02)
 
 
@@ -122,7 +127,7 @@ def test_a_fault_fails_the_job_and_the_same_function_resumes(fault, source, new_
 
     def peak(values, axis):
         (tmp_path / str(os.getpid())).touch()
-        if is_2020(values) and not is_mended.exists():
+        if is_2020(values) and not is_set(is_mended):
             wait_for(may_go_on)
             fault(values)
         return values.max(axis)
@@ -324,7 +329,7 @@ def holding(folder: Path):
     """A function that waits in 2020, with a process of its own, until `folder/go` exists."""
 
     def peak(values, axis):
-        if is_2020(values) and not (folder / "go").exists():
+        if is_2020(values) and not is_set(folder / "go"):
             sleeper = subprocess.Popen(["sleep", "1000"])
             (folder / str(sleeper.pid)).touch()
             (folder / str(os.getpid())).touch()
