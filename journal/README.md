@@ -323,6 +323,7 @@ Then run `python journal/index.py`.
 - [1442](1442-harder-days.md) Harder days
 - [1820](1820-the-benchmarks-store-was-the-limit.md) In a burst, the benchmark's own store was the limit
 - [3990](3990-a-busy-day-on-real-chunks.md) A busy day on ERA5's chunks, with each wait over its own ideal
+- [4340](4340-the-busy-day-on-a-quiet-machine.md) On a quiet machine, the busy day's slowest requests wait longer than in 0.8.0
 
 ## Caches and reuse
 
@@ -340,6 +341,7 @@ Then run `python journal/index.py`.
 - [1980](1980-a-denser-local-cache.md) The local cache stores differences, and so holds half as much again
 - [1983](1983-access-is-checked-during-the-wait.md) A job checks its access while it waits for another job's years
 - [2123](2123-six-quantiles-on-busy-cores.md) Copies and inventory rounds held up the owner that six jobs waited for
+- [4105](4105-small-chunks-are-precomputed-whole.md) Small chunks are precomputed whole, and not in bands
 - [4112](4112-the-local-cache-keeps-a-regions-part.md) The local cache keeps a region's part
 - [4132](4132-bands-of-precomputed-statistics.md) Precomputed statistics in bands
 - [4133](4133-cached-results-across-the-meridian.md) Cached results for a region across the prime meridian

@@ -1,8 +1,8 @@
 //! The sub-shuffle that has every cell which another one decodes, for precomputed statistics
 //! (journals 089 and 4132).
 //!
-//! That is all of its input chunks. Of chunks that are read in parts it is whole rows, in *bands* that
-//! are counted from row 0. Its tiles and shards depend only on those, and not on the request.
+//! That is all of its input chunks. Of large chunks that are read in parts it is whole rows, in *bands*
+//! that are counted from row 0. Its tiles and shards depend only on those, and not on the request.
 
 use std::ops::Range;
 
@@ -103,8 +103,9 @@ impl AxisSlice {
             return Self { tiles: extents.clone(), groups: Some(groups), ..unsharded };
         }
         let (stored, origin) = (self.stored_indices(), self.input_origin);
-        let bands =
-            self.parts.map(|parts| AxisParts { length: parts.length.max(min_band), ..parts });
+        // A small chunk takes one request whole, and several for each of its bands (journal 4105).
+        let large = self.parts.filter(|parts| parts.is_clipped);
+        let bands = large.map(|parts| AxisParts { length: parts.length.max(min_band), ..parts });
         let held = bands.map_or(stored.clone(), |bands| bands.holding(&stored, &self.footprint));
         let indices = held.start.max(within.start)..held.end.min(within.end);
         let inputs = self.inputs.chunks_in(indices.start - origin..indices.end - origin);

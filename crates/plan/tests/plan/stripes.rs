@@ -94,11 +94,14 @@ fn an_append_moves_no_stripe() {
 }
 
 #[test]
-fn statistics_are_precomputed_for_whole_rows_in_fixed_bands() {
-    let era5 = hourly(8760, &[("lat", 721), ("lon", 1440)]);
-    for rows in ["100:200", "180:270"] {
-        let plan = plan(&era5, &format!("--isel lat={rows} --isel lon=5:90 {YEARLY_P90}")).unwrap();
-        let widened = plan.widen(&plan.sub_shuffle(0), Period::Year, None).unwrap();
-        assert_eq!(widened.region().0, [0..8760, 92..276, 0..1440]);
+fn statistics_are_precomputed_for_small_chunks_whole_and_for_large_ones_in_fixed_bands() {
+    for (lat, lon, expected) in [(721, 1440, 0..721), (3600, 7200, 75..225)] {
+        let dataset = hourly(8760, &[("lat", lat), ("lon", lon)]);
+        for rows in ["100:200", "140:160"] {
+            let request = format!("--isel lat={rows} --isel lon=5:90 {YEARLY_P90}");
+            let plan = plan(&dataset, &request).unwrap();
+            let widened = plan.widen(&plan.sub_shuffle(0), Period::Year, None).unwrap();
+            assert_eq!(widened.region().0, [0..8760, expected.clone(), 0..lon]);
+        }
     }
 }
