@@ -101,3 +101,13 @@ fn a_first_run_makes_few_round_trips() {
         assert!(cost.round_trips <= allowed, "{subject:?} may make {allowed}, and costs {cost:?}");
     }
 }
+
+/// The tombstone of a killed deletion must not condemn what the next command writes (journal 4150).
+#[test]
+fn a_killed_deletion_spares_the_next_overwrite_of_a_repository() {
+    for request in 1..=60 {
+        let text = format!("delete/icechunk/s3/other/delay@{request}");
+        let case: Case = text.parse().expect("it is a case");
+        assert_eq!(case.replay().1, None, "{text}");
+    }
+}

@@ -100,10 +100,13 @@ fn nodes_that_join_take_shards_without_another_read() {
 /// The shards take nearly all the scratch, so a move would cost another read.
 #[test]
 fn no_shard_moves_if_readers_have_no_room_to_keep_their_blocks() {
-    let join = Fault::after_reading_for(Duration::from_secs(8), FaultTarget::All, FaultKind::Join);
-    let mut scenario = Scenario { faults: vec![join], ..two_busy_nodes() };
-    scenario.capacity.scratch_bytes = 8 * MIB;
-    check(&scenario.with_spare_memory(MIB), |report| report.reads == HOURS);
+    // After 8 s the logs still fit in what the owners have lent them, and after 16 s they do not.
+    for after in [8, 16].map(Duration::from_secs) {
+        let join = Fault::after_reading_for(after, FaultTarget::All, FaultKind::Join);
+        let mut scenario = Scenario { faults: vec![join], ..two_busy_nodes() };
+        scenario.capacity.scratch_bytes = 8 * MIB;
+        check(&scenario.with_spare_memory(MIB), |report| report.reads == HOURS);
+    }
 }
 
 #[test]
