@@ -20,3 +20,5 @@ An update also goes on if the whole has the same gaps as before, as when the las
 **What stays.** A stage that groups no dates, such as that of `reindex(...).fillna(0)`, has lost them in the concatenation with its padding. It is compared whole, so the new steps hide a loss near them. It has an `xfail`.
 
 **`shift(time=-1)`** repeats its last step and counts it, so growth is refused if the next step has other gaps ([4260](4260-where-missing-values-lie.md)). The repeated step could be subtracted for one operand, but a count does not tell two operands apart, as in `x.shift(time=-1) - x`. That needs the second option above, and has an `xfail`.
+
+**A false refusal.** The full run of the tests refused an update of a plain mean as padded: a stage of its partial sums was as large as before. Only a stage that reads a concatenation or a view can pad, so no other gets this comparison.

@@ -9,3 +9,5 @@ Subsystem: Tests, simulation and outside checks
 **Fix.** The seeds stay. The first 32 run twice more without their faults: once to learn when the job runs, and once with a chunk that changes within that time. Then 18 and 12 of the 32 meet the change. Four sweeps do this.
 
 A test of joining a running job held its function at a file that the function itself tested. Such a file now counts as read, so the function asks a child process.
+
+**Two planted bugs were no longer caught.** Since owners lend their memory, the logs of `no_shard_moves_if_readers_have_no_room_to_keep_their_blocks` had room after 8 s, so the test now also adds its node after 16 s. There the planted bug reads 4,384 chunks for 4,000. With a node that joins after 12 s the sound code reads up to 4,096, probably since the logs fill just after shards have moved. And the sweep's sample lacked the one case that shows a late tombstone, which now has a test of its own.

@@ -10,7 +10,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use gridshift_formats::EarlierInputs;
 use gridshift_grid::{Region, index::total};
-use gridshift_plan::{Origin, PhysicalPlan, Stage, SubShuffle, split_qualified_name};
+use gridshift_plan::{
+    Origin, PhysicalPlan, PipelineInput, Stage, SubShuffle, split_qualified_name,
+};
 use gridshift_storage::InputCounts;
 
 /// The span that holds all dates.
@@ -166,6 +168,12 @@ fn padded_matches(
     span: [f64; 3],
     old: &[InputCounts],
 ) -> Vec<Match> {
+    // Padding is a part of a concatenation, or repeats steps through a view.
+    let may_pad =
+        |input: &PipelineInput| input.view.is_some() || matches!(input.origin, Origin::Concat(_));
+    if !plan.stages()[stage].pipeline.inputs().iter().any(may_pad) {
+        return Vec::new();
+    }
     let whole = overlaps(plan, stage, ALL_DATES, 0);
     let count = whole.len();
     let mut matches = take_matches(stage, &mut old.to_vec(), whole);
