@@ -324,6 +324,7 @@ Then run `python journal/index.py`.
 - [1820](1820-the-benchmarks-store-was-the-limit.md) In a burst, the benchmark's own store was the limit
 - [3990](3990-a-busy-day-on-real-chunks.md) A busy day on ERA5's chunks, with each wait over its own ideal
 - [4340](4340-the-busy-day-on-a-quiet-machine.md) On a quiet machine, the busy day's slowest requests wait longer than in 0.8.0
+- [4341](4341-parts-stripes-and-the-busy-day-after-the-window-was-mended.md) Parts, stripes and the busy day, after the request window was mended
 
 ## Caches and reuse
 
