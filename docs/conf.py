@@ -21,7 +21,12 @@ CONTENTS = {
         *("docs/api", "docs/reference", "docs/sources", "docs/results", "docs/guarantees"),
         *("docs/known-issues", "docs/wrong-answers"),
     ],
-    "Running a cluster": ["docs/deployment", "docs/operating", "docs/finding-the-limit"],
+    "Running a cluster": [
+        "docs/deployment",
+        "docs/operating",
+        "docs/https-api",
+        "docs/finding-the-limit",
+    ],
     "Measurements": ["docs/speed", "docs/scale"],
     "Inside": ["docs/architecture", "docs/glossary", "docs/extending", "docs/tuning"],
     "The project": ["CHANGELOG", "CONTRIBUTING", "SECURITY"],
