@@ -134,7 +134,7 @@ def _checked_groups(
 
 
 def _check(location: str, partial: bool) -> None:
-    report = engine.call("verify", location, "--quick")
+    report = engine.ask("verify", location, quick=True)
     for warning in report["warnings"]:
         warnings.warn(f"{location}: {warning}", stacklevel=2)
     if report["complete"] or partial:

@@ -11,7 +11,7 @@ import xarray as xr
 
 from gridshift import backend, engine
 from gridshift.engine.clusters import NamedCluster
-from gridshift.engine.job import DetachedJob, Job
+from gridshift.engine.job import Job
 from gridshift.engine.progress import caption
 from gridshift.engine.status import JobStatus
 from gridshift.engine.units import size
@@ -80,8 +80,8 @@ class Client(NamedCluster):
 
     def job(self, job_id: str) -> Job:
         """The job with this id. Its `result` has the form that `gridshift.open` gives."""
-        dest = engine.call("status", self.folder, job_id)["dest"]
-        return DetachedJob(self.folder, job_id, None, lambda job: _open_result(job, dest))
+        dest = engine.on(self).status(job_id)["dest"]
+        return engine.on(self).follow(job_id, lambda job: _open_result(job, dest))
 
     def __repr__(self) -> str:
         try:
@@ -113,7 +113,7 @@ class Client(NamedCluster):
         )
 
     def _status(self) -> engine.Report:
-        return engine.call("status", self.folder)
+        return engine.on(self).status()
 
 
 def _jobs(status: engine.Report, everyone: bool) -> list[JobStatus]:

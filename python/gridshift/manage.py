@@ -5,9 +5,9 @@ from __future__ import annotations
 import warnings
 
 from gridshift import engine
-from gridshift.engine.clusters import Cluster, cluster_folder
+from gridshift.engine.clusters import Cluster
 from gridshift.locations import Location
-from gridshift.stores import StorageOptions, register
+from gridshift.stores import StorageOptions
 
 
 def delete(
@@ -32,9 +32,8 @@ def delete(
         None uses the latest `gridshift.Client`. Without one this process deletes it, and a job
         that still writes the result fails.
     """
-    location = register(store, storage_options)
-    flags = [] if force and cluster is None else _cluster_flags(cluster, location)
-    report = engine.call("delete", location, *flags, *(["--force"] if force else []))
+    deleter = engine.on(cluster)
+    report = deleter.delete(location := deleter.locate(store, storage_options), force)
     if report["other_files_kept"]:
         warnings.warn(f"{location} holds other files, which are kept", stacklevel=2)
     return bool(report["deleted"])
@@ -51,9 +50,5 @@ def share(store: Location, *readers: str, cluster: Cluster = None) -> None:
     cluster
         The cluster that wrote it. None uses the latest `gridshift.Client`.
     """
-    location = register(store)
-    engine.call("share", location, *readers, *_cluster_flags(cluster, location))
-
-
-def _cluster_flags(cluster: Cluster, location: str) -> list[str]:
-    return engine.flags({"cluster": cluster_folder(cluster, location)})
+    writer = engine.on(cluster)
+    writer.share(writer.locate(store), readers)

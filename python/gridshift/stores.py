@@ -10,11 +10,12 @@ import base64
 import contextlib
 import functools
 import hashlib
+import itertools
 import json
 import os
 import re
 import shutil
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from datetime import timedelta
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeAlias
@@ -26,6 +27,8 @@ from gridshift.locations import Location, absolute
 
 if TYPE_CHECKING:  # `--regrid` starts without zarr and obstore (journal 2021).
     from zarr.abc.store import Store
+
+    from gridshift.engine.interface import Engine
 
 StorageOptions: TypeAlias = Mapping[str, Any] | None
 """The options of object_store, or the usual ones of fsspec, such as `{"anon": True}`."""
@@ -71,12 +74,19 @@ class Address(str):
 
     stores: Mapping[str, Mapping[str, str]]
     """By bucket or by web address. A store with no options has the environment's."""
+    remote: Engine | None = None
+    """The cluster whose location this is. None for this machine."""
 
     @classmethod
     def of(cls, location: str, parts: Iterable[str]) -> Address:
-        """`location`, with the stores of all `parts`. Refuses one name for two stores."""
+        """`location`, with the stores and the cluster of all `parts`.
+
+        Refuses one name for two stores, and parts that belong to different engines.
+        """
         address, stores = cls(location), dict[str, Mapping[str, str]]()
-        for part in parts:
+        located = [part for part in parts if part]
+        address.remote = _common_remote(located)
+        for part in located:
             for owner, options in getattr(part, "stores", {}).items():
                 if _may_differ(stores.get(owner, options), options):
                     raise RequestRefused(
@@ -95,6 +105,22 @@ class Address(str):
                     f"the nodes of a running cluster would read {owner} without its query\n"
                     f"  Run with cluster=None, or give the query to all in {_VARIABLE}."
                 )
+
+
+def remote_of(location: object) -> Engine | None:
+    """The remote cluster that `location` belongs to, if any."""
+    return location.remote if isinstance(location, Address) else None
+
+
+def _common_remote(locations: Sequence[str]) -> Engine | None:
+    for first, second in itertools.pairwise(locations):
+        if remote_of(first) != remote_of(second):
+            here, there = (remote_of(each) or "this machine" for each in (first, second))
+            raise RequestRefused(
+                f"one request cannot read {first} on {here} and {second} on {there}\n"
+                "  Open both in one place. Or compute the smaller, and use that xarray object."
+            )
+    return remote_of(locations[0]) if locations else None
 
 
 def of_source(location: Location, storage_options: StorageOptions = None) -> Address:

@@ -15,7 +15,7 @@ import xarray as xr
 
 import gridshift
 from gridshift.api.computation import _MAX_INPUT_BYTES_BESIDE_CLUSTER, Computation
-from gridshift.engine.resident import Engine
+from gridshift.engine.resident import ResidentEngine
 from support import wait_until
 from support.data.archives import chunk_path, synthetic, weather, write
 from support.faults import Held
@@ -157,14 +157,14 @@ def test_a_large_result_comes_over_several_streams(large, can_start_threads, no_
 
 @pytest.mark.parametrize("fault", ["killed", "stream lost"])
 def test_a_result_that_is_cut_short_is_computed_again(large, fault, monkeypatch):
-    read_into, faults = Engine.read_into, []
+    read_into, faults = ResidentEngine.read_into, []
 
     def after_fault(engine, buffers):
         faults.append(len(buffers))
         engine._process.kill() if fault == "killed" else engine._receiver.streams.pop(0).close()
         read_into(engine, buffers)
 
-    monkeypatch.setattr(Engine, "read_into", after_fault)
+    monkeypatch.setattr(ResidentEngine, "read_into", after_fault)
     xr.testing.assert_equal(gridshift.source(large[0]).compute(threads=3), large[1])
     assert faults == [3]
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import copy
+import dataclasses
 import os
 import warnings
 from collections.abc import Mapping, Sequence
@@ -18,20 +19,25 @@ from gridshift.api.opened import check_have_their_units
 from gridshift.api.operands import check_labels_are_alike
 from gridshift.api.origins import check_are_not_origins
 from gridshift.api.plot import Plot
-from gridshift.api.request import WHOLE_AND_COMPACT, Options, Request, companions_of, node_flags_of
+from gridshift.api.request import (
+    WHOLE_AND_COMPACT,
+    Options,
+    Request,
+    companions_of,
+    node_options_of,
+)
 from gridshift.api.schema import (
     merge_parts,
 )
 from gridshift.api.variable import Variable
 from gridshift.edit.region import Edit, EditMode, Region
+from gridshift.engine import JobRequest
 from gridshift.engine.clusters import (
     Cluster,
-    NamedCluster,
-    cluster_folder,
     or_default,
     running_cluster_folder,
 )
-from gridshift.engine.job import AttachedJob, DetachedJob, Job
+from gridshift.engine.job import Job
 from gridshift.errors import RequestRefused
 from gridshift.escape import escape
 from gridshift.locations import Location, absolute
@@ -39,7 +45,7 @@ from gridshift.netcdf.export import NetCdfExport, is_pattern
 from gridshift.result import in_memory
 from gridshift.result.in_memory import Groups
 from gridshift.result.store import Stored, StoredResult, default_chunks, opened_for
-from gridshift.result.temporary import check_fits_memory, keep_sources, temporary_store
+from gridshift.result.temporary import check_fits_memory
 
 VALID_RANGE = ("valid_range", "valid_min", "valid_max")
 _ANY_NAME = "described values"
@@ -63,14 +69,16 @@ class Computation(Request):
             Plans for the nodes of this cluster, and predicts the wait there. None uses the latest
             `gridshift.Client`, if there is one.
         """
-        return self._plan_for(running_cluster_folder(cluster), options)
-
-    def _plan_for(self, folder: str | None, options: Options) -> Plan:
-        """The plan for the cluster in `folder`. With None, no cluster is asked."""
+        estimator = engine.of(self._source, cluster)
         self._check_is_readable()
-        plan, node_flags = self._split(options, requires_units=True)
-        flags = [*node_flags, *engine.flags({"cluster": folder})]
-        return Plan.from_report(engine.call("plan", self._source, *flags, plan=plan))
+        plan, node_options = self._split(options, requires_units=True)
+        return Plan.from_report(estimator.estimate(JobRequest(self._source, plan, node_options)))
+
+    def _plan_alone(self) -> Plan:
+        """The plan, without a question to this process's default cluster."""
+        self._check_is_readable()
+        plan, _ = self._split({}, requires_units=True)
+        return Plan.from_report(engine.ask("plan", self._source, plan=plan))
 
     def compute(
         self,
@@ -99,19 +107,17 @@ class Computation(Request):
         self = copy.copy(self)
         self._described = None
         self._apply_valid_ranges()
-        cluster = or_default(cluster)
-        stored = None if temp_store else self._in_memory(cluster, progress, options)
+        runner = engine.of(self._source, cluster)
+        needs_job = temp_store or runner.is_remote
+        stored = None if needs_job else self._in_memory(or_default(cluster), progress, options)
         if stored is not None:
             self._warn_of_what_a_copy_omits()
             parts = self._parts(stored, only_requested=True)
             return self._loaded(parts, companions_of(stored, parts))
         check_fits_memory(self.nbytes)
-        if isinstance(cluster, NamedCluster):
-            temp_store = temp_store or cluster.temp_store
-        with temporary_store(temp_store, cluster) as dest:
-            plan, _ = self._split_undecoded(options)
-            self._start(dest, cluster, options, plan=plan).wait(progress)
-            stored, planned = _open_groups(dest), self._describe().parts
+        request = self._job_request(options, self._split_undecoded(options)[0])
+        with runner.temporary_result(request, temp_store, progress) as result:
+            stored, planned = _open_groups(result), self._describe().parts
             parts = self._parts(stored, only_requested=True)
             parts = {path: _as_if_compact(part, planned[path]) for path, part in parts.items()}
             return self._loaded(parts, self._describe().companions)
@@ -127,9 +133,9 @@ class Computation(Request):
         check_have_their_units(
             logical_plan.with_all_inputs(own.node for own in self._written.values())
         )
-        plan, flags = self._split_undecoded(options | WHOLE_AND_COMPACT)
+        plan, budgets = self._split_undecoded(options | WHOLE_AND_COMPACT)
         limit = _MAX_INPUT_BYTES if cluster is None else _MAX_INPUT_BYTES_BESIDE_CLUSTER
-        flags += engine.flags({"max_input": limit, "functions": cluster is None})
+        flags = engine.flags(budgets | {"max_input": limit, "functions": cluster is None})
         return in_memory.computed(self._source, plan, flags, progress)
 
     def _loaded(
@@ -306,22 +312,20 @@ class Computation(Request):
         plan: str | None = None,
         **switches: bool,
     ) -> Job:
-        self._check_is_readable()
-        self._warn_of_what_a_copy_omits()
-        given = options.pop("storage_options", None)
-        dest = stores.of_job(self._source, stores.register(store, given), has_options=bool(given))
+        runner = engine.of(self._source, cluster)
+        request = dataclasses.replace(
+            self._job_request(options, plan),
+            switches=switches,
+            replaces=replaces,
+            trace=trace,
+            detach=detach,
+        )
+        dest = runner.destination(request, store)
         if dest.lower().endswith((".nc", ".nc4")):
             raise RequestRefused(f"{dest} is no name for a Zarr store\n  Use to_netcdf.")
         nodes = logical_plan.with_all_inputs(own.node for own in self._written.values())
         changes_dest = switches.get("overwrite") or switches.get("update")
         check_are_not_origins([dest] if changes_dest else replaces, nodes)
-        check_have_their_units(nodes)
-        plan, node_flags = plan or self._split(options)[0], node_flags_of(options)
-        run = ["run", self._source, dest, *node_flags, *engine.flags(switches)]
-        run += [f"--replaces={file}" for file in replaces]
-        if (folder := cluster_folder(cluster, dest)) is not None:
-            dest.check_on_cluster()
-        run += engine.flags({"cluster": folder, "trace": trace and absolute(trace)})
 
         def shaped(stored: Stored) -> Any:
             return self._combine(self._parts(_open_groups(stored, default_chunks())), merge_parts)
@@ -330,12 +334,17 @@ class Computation(Request):
             stores.remember(dest)
             return opened_for(job, dest, shaped)
 
-        has_work_at_the_end = any(switches.values()) and not switches.get("update")
-        if detach and folder is not None and trace is None and not has_work_at_the_end:
-            recorded = engine.call(*run, "--detach", plan=plan)
-            keep_sources(self._source + plan, folder, recorded["id"])
-            return DetachedJob(folder, recorded["id"], recorded["submission"], open_result)
-        return AttachedJob(run, plan, folder, open_result)
+        return runner.start(request, dest, open_result)
+
+    def _job_request(self, options: Options, plan: str | None) -> JobRequest:
+        """The job that runs `plan`, or else this request's own, once it has passed its checks."""
+        self._check_is_readable()
+        self._warn_of_what_a_copy_omits()
+        check_have_their_units(
+            logical_plan.with_all_inputs(own.node for own in self._written.values())
+        )
+        plan, given = plan or self._split(options)[0], options.get("storage_options")
+        return JobRequest(self._source, plan, node_options_of(options), given)
 
 
 def template_of(variable: Variable) -> xr.DataArray:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import functools
 from collections.abc import Collection
+from typing import Any
 
 from gridshift import engine
 from gridshift.api.logical_plan import Node
@@ -20,8 +21,8 @@ def check_have_their_units(nodes: Collection[Node]) -> None:
     if not any(map(_may_rest_on_units, nodes)):
         return
     # The job itself judges extra bytes and overlaps.
-    options = ("--no-dates", "--extra-bytes=padding", "--time-overlaps=allow")
-    describe = functools.cache(lambda address: engine.call("describe", address, *options))
+    options: dict[str, Any] = {"no_dates": True, "extra_bytes": "padding", "time_overlaps": "allow"}
+    describe = functools.cache(lambda address: engine.ask("describe", address, **options))
     for node in nodes:
         if node.opened is None:
             continue

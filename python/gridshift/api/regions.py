@@ -26,9 +26,7 @@ def cells_of(
         if not is_aligned:
             raise RequestRefused(f"{raster.name!r} does not have the array's labels along {dim!r}")
     cells = np.nonzero(raster.notnull().values)
-    plan = array.isel({str(dim): slice(1) for dim in array.sizes if dim not in dims})._plan_for(
-        None, {}
-    )
+    plan = array.isel({str(dim): slice(1) for dim in array.sizes if dim not in dims})._plan_alone()
     scan = max(plan.stages[0]["scans"], key=lambda scan: len(scan["dims"]))
     chunks = dict(zip(scan["dims"], scan["chunks"], strict=True))
     numbers = [

@@ -69,7 +69,7 @@ def reductions() -> Mapping[str, ReductionSpec]:
         gives_label = declared["result"] == "coordinate"
         return ReductionSpec(declared["name"], declared["help"], parameters, gives_label)
 
-    listed = engine.call("reductions")["reductions"]
+    listed = engine.ask("reductions")["reductions"]
     return {declared["name"]: spec(declared) for declared in listed if declared["inputs"] == 1}
 
 

@@ -9,7 +9,6 @@ from typing import Any, Literal, NamedTuple, Self, TypedDict
 
 import xarray as xr
 
-from gridshift import engine
 from gridshift.api import chains, logical_plan, undecoded
 from gridshift.api.encoding import Encoding, in_plan
 from gridshift.api.intervals import with_intervals
@@ -275,8 +274,8 @@ class Request(Schema):
 
     def _split(
         self, options: Options, requires_units: bool = False, is_netcdf: bool = False
-    ) -> tuple[str, list[str]]:
-        """The logical plan, with the options of the write, and the other options as flags.
+    ) -> tuple[str, dict[str, Any]]:
+        """The logical plan, with the options of the write, and the options of nodes.
 
         A plan that may be saved `requires_units` of its sources, if its numbers rest on those.
         """
@@ -319,7 +318,7 @@ class Request(Schema):
         requires_units: bool = False,
         is_netcdf: bool = False,
         default_encoding: Encoding | None = None,
-    ) -> tuple[str, list[str]]:
+    ) -> tuple[str, dict[str, Any]]:
         """Like `_split`, for the values as `compute` gives them."""
         of_write: dict[str, Any] = {name: options.get(name) for name in _OF_WRITE}
         of_write["encoding"] = in_plan(options.get("encoding"), is_netcdf, default_encoding or {})
@@ -328,17 +327,17 @@ class Request(Schema):
         plan = logical_plan.to_json(
             outputs, required_units(nodes), attributes=self._attributes, **of_write
         )
-        return plan, node_flags_of(options)
+        return plan, node_options_of(options)
 
 
-def node_flags_of(options: Options) -> list[str]:
-    """The `options` that are flags of the engine. Refuses any keyword that would be ignored."""
+def node_options_of(options: Options) -> dict[str, Any]:
+    """The `options` that are for nodes. Refuses any keyword that would be ignored."""
     for name in sorted(options.keys() - Options.__annotations__.keys() - _OF_DASK_CHUNKS):
         if name not in _XARRAYS_DEFAULTS or options.get(name) is not _XARRAYS_DEFAULTS[name]:
             advice = _ADVICE.get(name, f"Choose from {', '.join(Options.__annotations__)}.")
             raise RequestRefused(f"there is no option `{name}`\n  {advice}")
     names = Options.__annotations__.keys() - {*_OF_WRITE, "storage_options"}
-    return engine.flags({name: value for name, value in options.items() if name in names})
+    return {name: value for name, value in options.items() if name in names}
 
 
 def companions_of(stored: Groups, parts: Mapping[str, xr.Dataset]) -> dict[str, xr.DataArray]:

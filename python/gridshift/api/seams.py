@@ -250,7 +250,7 @@ class Seams:
         ]
         asked = {"files": described, "calendar": _calendar(files[0].labels), "may_recur": may_recur}
         asked["cell_microseconds"] = self._cell
-        return engine.call("find-gaps", plan=json.dumps(asked))["gaps"]
+        return engine.ask("find-gaps", plan=json.dumps(asked))["gaps"]
 
 
 def check_leave_no_gap(arrays: Sequence[Any], time_gaps: str | None) -> None:

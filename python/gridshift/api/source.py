@@ -134,9 +134,9 @@ def source(
 
     location = as_one(location, register)
     address = Address.of(absolute(f"{location}/{group.strip('/')}" if group else location), files)
-    padding = ["--extra-bytes=padding"] if extra_bytes == "padding" else []
+    padding = extra_bytes if extra_bytes == "padding" else None
     described = ask_about_source(
-        "describe", address, "--no-dates", f"--time-overlaps={time_overlaps}", *padding
+        "describe", address, no_dates=True, time_overlaps=time_overlaps, extra_bytes=padding
     )
     for warning in described["warnings"]:
         warnings.warn(escape(warning), stacklevel=2)
@@ -154,7 +154,7 @@ def source(
         "variables": list(dims),
         "absent_chunks": absent_chunks,
         "valid_range": None if valid_range == "error" else valid_range,
-        "extra_bytes": extra_bytes if padding else None,
+        "extra_bytes": padding,
         "old_result": None if old_result == "error" else old_result,
         "time_gaps": None if time_gaps == "error" else time_gaps,
         "time_overlaps": None if time_overlaps == "error" else time_overlaps,

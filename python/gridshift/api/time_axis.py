@@ -68,7 +68,7 @@ def refusal_for_times(request: Callable[[], Any]) -> RequestRefused | None:
     """The planner's refusal of `request()`, if that is for missing files or overlapping steps."""
     try:
         with warnings.catch_warnings(action="ignore"):
-            request()._plan_for(None, {})
+            request()._plan_alone()
     except RequestRefused as refusal:
         return refusal if re.search(r'time_(gaps|overlaps)="allow"', str(refusal)) else None
     except (TypeError, ValueError):

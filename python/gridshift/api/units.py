@@ -54,7 +54,7 @@ def are_different(units: Collection[str]) -> bool:
 
 
 def _spelled(units: Collection[str]) -> dict[str, str | None]:
-    spelled = engine.call("spell-units", *(f"--units={own}" for own in units))["units"]
+    spelled = engine.ask("spell-units", units=list(units))["units"]
     return dict(zip(units, spelled, strict=True))
 
 

@@ -12,6 +12,8 @@ from gridshift.locations import Location, absolute
 if TYPE_CHECKING:
     from distributed import Client
 
+    from gridshift.engine.interface import Engine
+
 Cluster: TypeAlias = "NamedCluster | Location | Client | None"
 """A `gridshift.Client` or its folder, a Dask client, or None for the default."""
 
@@ -21,6 +23,8 @@ class NamedCluster:
 
     _defaults: ClassVar[list[NamedCluster]] = []
     """The open clients. Jobs run on the last, or else on nodes of their own."""
+    remote: Engine | None = None
+    """The engine of a cluster that is reached by its address, and not by its folder."""
 
     def __init__(self, folder: str, temp_store: Location | None) -> None:
         self.folder, self.temp_store = folder, temp_store
@@ -50,6 +54,8 @@ def cluster_folder(cluster: Cluster, dest: Location) -> str | None:
     if (cluster := or_default(cluster)) is None:
         return None
     if isinstance(cluster, NamedCluster):
+        if cluster.remote:
+            raise RequestRefused(f"this cannot be done on {cluster.remote} yet")
         return cluster.folder
     if isinstance(cluster, str | os.PathLike):
         return absolute(cluster)

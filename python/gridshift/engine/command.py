@@ -29,19 +29,25 @@ REFUSED = 2
 _MAX_LOG_LINES = 20
 
 
-def binary() -> str:
+def find_binary() -> str | None:
     """The engine that was installed with this package, in preference to any on the PATH."""
     folders = [
         os.path.dirname(sys.executable),
         sysconfig.get_path("scripts"),
         sysconfig.get_path("scripts", sysconfig.get_preferred_scheme("user")),
     ]
-    for folder in [*folders, None]:
-        if found := shutil.which("gridshift", path=folder):
-            return found
+    found = (shutil.which("gridshift", path=folder) for folder in [*folders, None])
+    return next(filter(None, found), None)
+
+
+def binary() -> str:
+    """Like `find_binary`, but says what to do if there is none."""
+    if found := find_binary():
+        return found
     raise GridshiftError(
         f"the gridshift command is neither beside {sys.executable} nor on the PATH\n"
-        "  Install the package with pip, which builds and installs both."
+        "  The engine runs on Linux, where pip installs it with the package. From any other "
+        "machine, use a cluster: gridshift.connect(url, token=...).source(path)."
     )
 
 
@@ -53,6 +59,13 @@ def flags(options: Mapping[str, object]) -> list[str]:
         for value in (values if isinstance(values, list | tuple) else [values])
         if value is not None and value is not False
     ]
+
+
+def check_are_local(arguments: Sequence[str]) -> None:
+    """Refuses a command that would look on this machine for a path of a remote cluster."""
+    for argument in arguments:
+        if remote := stores.remote_of(argument):
+            raise RequestRefused(f"`{arguments[0]}` cannot be run on {remote} yet")
 
 
 @contextlib.contextmanager
@@ -98,6 +111,8 @@ class Command:
 
     def __init__(self, arguments: Sequence[str], plan: str | None = None) -> None:
         """Starts the command. `plan` is the JSON of a logical plan, for `run` and `plan`."""
+        check_are_local(arguments)
+        program = binary()
         self.progress: Report | None = None
         self._log: deque[str] = deque(maxlen=_MAX_LOG_LINES)
         self._stdout = ""
@@ -108,7 +123,7 @@ class Command:
         with _inherited_files(plan) as descriptors, no_fork:
             plan_flags = [f"--plan=/dev/fd/{descriptor}" for descriptor in descriptors]
             self._process = subprocess.Popen(
-                [binary(), *arguments, *plan_flags, "--json"],
+                [program, *arguments, *plan_flags, "--json"],
                 pass_fds=descriptors,
                 env=stores.environment(arguments),
                 stdin=subprocess.PIPE,

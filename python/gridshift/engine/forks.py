@@ -31,7 +31,8 @@ def _close_pipes() -> None:
                 os.dup2(nothing.fileno(), pipe.fileno(), inheritable=False)
 
 
-os.register_at_fork(
-    before=no_fork.acquire, after_in_parent=no_fork.release, after_in_child=no_fork.release
-)
-os.register_at_fork(after_in_child=_close_pipes)
+if hasattr(os, "register_at_fork"):  # Windows has no forks.
+    os.register_at_fork(
+        before=no_fork.acquire, after_in_parent=no_fork.release, after_in_child=no_fork.release
+    )
+    os.register_at_fork(after_in_child=_close_pipes)

@@ -4,12 +4,14 @@ from __future__ import annotations
 
 import warnings
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
+from typing import Protocol
 
 import xarray as xr
 
 from gridshift import engine
-from gridshift.engine import Command
+from gridshift.engine import Command, Report
+from gridshift.engine.interface import Opener
 from gridshift.engine.progress import progress_bar
 from gridshift.engine.status import JobStatus
 from gridshift.errors import Failure, JobCancelled, JobFailed
@@ -17,14 +19,25 @@ from gridshift.escape import escape
 
 _REDRAW_INTERVAL_S = 0.2
 _PROGRESS = "--progress=json"
-_Opener = Callable[[str], xr.Dataset]
-"""Opens the result of the job with this id."""
+
+
+class Watcher(Protocol):
+    """Follows a job to its end, as the command `gridshift wait` does."""
+
+    progress: Report | None
+    """The latest status, if there has been any."""
+
+    def ended(self, within_s: float | None) -> bool:
+        """Whether the job has ended, after waiting about `within_s` seconds for that."""
+
+    def report(self) -> Report:
+        """Waits for the job's end, and returns its last status."""
 
 
 class Job(ABC):
     """A running or finished job, as `submit` returns it."""
 
-    def __init__(self, open_result: _Opener) -> None:
+    def __init__(self, open_result: Opener) -> None:
         self._open_result = open_result
         self._final_status: JobStatus | None = None
         self.id: str = self.status().id
@@ -51,7 +64,8 @@ class Job(ABC):
         JobFailed, JobCancelled, ResultReplaced
         """
         self.wait(progress)
-        return self._open_result(self.id)
+        result: xr.Dataset = self._open_result(self.id)
+        return result
 
     def wait(self, progress: bool | None = None) -> None:
         """As `result`, but does not open the result."""
@@ -90,8 +104,8 @@ class Job(ABC):
         """Asks the engine for the status of the job."""
 
     @abstractmethod
-    def _watcher(self) -> Command:
-        """A command that reports progress, and ends when the job does."""
+    def _watcher(self) -> Watcher:
+        """Starts to follow the job."""
 
 
 class AttachedJob(Job):
@@ -102,7 +116,7 @@ class AttachedJob(Job):
         run: Sequence[str],
         plan: str,
         cluster: str | None,
-        open_result: _Opener,
+        open_result: Opener,
     ) -> None:
         self._cluster = cluster
         self._run = Command([*run, _PROGRESS, "--exit-with-stdin"], plan)
@@ -138,7 +152,7 @@ class AttachedJob(Job):
 class DetachedJob(Job):
     """A job that a cluster has recorded, and finishes whether or not anybody waits."""
 
-    def __init__(self, cluster: str, id: str, submission: str | None, open_result: _Opener) -> None:
+    def __init__(self, cluster: str, id: str, submission: str | None, open_result: Opener) -> None:
         """Without a `submission`, the job is only watched, and an interrupt leaves it running."""
         self._job, self._submission = (cluster, id), submission
         super().__init__(open_result)

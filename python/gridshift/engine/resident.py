@@ -13,7 +13,6 @@ import contextlib
 import io
 import json
 import os
-import resource
 import socket
 import subprocess
 import tempfile
@@ -60,13 +59,16 @@ class _Surroundings(NamedTuple):
 
     @classmethod
     def of(cls, arguments: Sequence[str]) -> _Surroundings:
-        folder = None
+        command.check_are_local(arguments)
+        binary, folder = command.binary(), None
+        import resource  # Only Unix has it, and so does any machine that has the binary.
+
         with contextlib.suppress(OSError):
             found = os.stat(os.curdir)
             folder = found.st_dev, found.st_ino
         return cls(
             os.getpid(),
-            command.binary(),
+            binary,
             stores.environment(arguments) or dict(os.environ),
             folder,
             (os.geteuid(), os.getegid(), os.getgroups()),
@@ -100,7 +102,7 @@ class _Receiver(io.RawIOBase):
             self.streams.pop().close()
 
 
-class Engine:
+class ResidentEngine:
     """One `gridshift serve`. It ends when its socket closes, as that does however Python ends."""
 
     def __init__(self, surroundings: _Surroundings) -> None:
@@ -194,11 +196,11 @@ class Engine:
                 self._process.wait(timeout=1)
 
 
-_idle: list[Engine] = []
+_idle: list[ResidentEngine] = []
 """Only single operations touch this, so it needs no lock that an interrupt or a fork could keep."""
 
 
-def _take_idle(surroundings: _Surroundings | None) -> Engine | None:
+def _take_idle(surroundings: _Surroundings | None) -> ResidentEngine | None:
     """An idle engine with these `surroundings`. Ends the others that it comes upon."""
     with contextlib.suppress(IndexError):
         while (engine := _idle.pop()).surroundings != surroundings:
@@ -211,7 +213,7 @@ atexit.register(_take_idle, None)
 
 
 @contextlib.contextmanager
-def asking(arguments: Sequence[str], plan: str | None) -> Iterator[tuple[Engine, Report]]:
+def asking(arguments: Sequence[str], plan: str | None) -> Iterator[tuple[ResidentEngine, Report]]:
     """An engine that runs a command, and its first line. The caller must read all that follows."""
     surroundings, report, is_kept = _Surroundings.of(arguments), None, False
     arguments = [*arguments, *([] if plan is None else [f"--plan-json={plan}"])]
@@ -223,7 +225,7 @@ def asking(arguments: Sequence[str], plan: str | None) -> Iterator[tuple[Engine,
             except EngineEnded:  # It may have been killed while it was idle.
                 engine.close()
         if engine is None or report is None:
-            engine = Engine(surroundings)
+            engine = ResidentEngine(surroundings)
             report = engine.ask(arguments)
         yield engine, report
         if is_kept := len(_idle) < _MAX_IDLE_ENGINES and engine.is_worth_keeping():

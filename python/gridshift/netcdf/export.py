@@ -282,7 +282,7 @@ class NetCdfExport:
     def _check_are_not_read(self, replaced: set[str]) -> None:
         if not replaced:
             return
-        read = engine.call("schema", self._source, "--files", plan=self._plan)["files"]
+        read = engine.ask("schema", self._source, files=True, plan=self._plan)["files"]
         # A link among `replaced` is itself replaced, which harms only a source that names it.
         names = (os.path.join(os.path.realpath(file.parent), file.name) for file in map(Path, read))
         if both := replaced.intersection([*names, *map(os.path.realpath, read)]):

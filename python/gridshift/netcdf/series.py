@@ -63,7 +63,7 @@ UNKNOWN = Origin("", [], "unknown")
 
 def origin_of(source: str, plan: str, result: xr.Dataset, series: str | None) -> Origin:
     """The origin of `result`, which `plan` makes of `source` as that is now, without records."""
-    found = engine.call("schema", source, "--recipes", plan=plan)
+    found = engine.ask("schema", source, recipes=True, plan=plan)
     units = sorted((str(name), str(array.attrs.get("units"))) for name, array in result.items())
     recipes = [_hash(recipe, units) for recipe in found["recipes"]]
     outputs = json.loads(plan)["operators"][-1].get("outputs", ())

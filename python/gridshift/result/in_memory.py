@@ -17,7 +17,7 @@ from zarr.storage import StorePath
 from gridshift.coordinate_chunks import coordinate_numbers
 from gridshift.engine import Report
 from gridshift.engine.progress import progress_bar
-from gridshift.engine.resident import Engine, EngineEnded, asking
+from gridshift.engine.resident import EngineEnded, ResidentEngine, asking
 from gridshift.engine.status import JobStatus
 from gridshift.errors import Failure, JobFailed
 from gridshift.escape import escape
@@ -67,7 +67,7 @@ def warn_of_internal_error(reason: str) -> None:
     warnings.warn(escape(f"running a job, after an internal error: {reason}"), stacklevel=5)
 
 
-def _follow(engine: Engine, report: Report, progress: bool | None) -> Report:
+def _follow(engine: ResidentEngine, report: Report, progress: bool | None) -> Report:
     """Shows the progress from `report` on, and returns the line after it."""
     began, fixed = time.monotonic(), {"limit": None, "bytes_planned": report["progress"][1]}
     before = report["progress"][0]

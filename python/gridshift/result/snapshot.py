@@ -33,7 +33,7 @@ def is_repository(location: str) -> bool:
 def pinned(location: str, job: str | None = None) -> str | SnapshotStore:
     """`location`, or if it holds a repository the snapshot of `job`, and else its newest."""
     if is_repository(location):
-        listing = engine.call("snapshot", location, *engine.flags({"at": job}))
+        listing = engine.ask("snapshot", location, at=job)
         if listing["id"]:
             return SnapshotStore(location, listing)
     return location
@@ -121,7 +121,7 @@ class SnapshotStore(BasicStore):
 
 @functools.lru_cache(_CACHED_MANIFESTS)
 def _read_manifest(location: str, snapshot: str, manifest: str) -> Chunks:
-    listing = engine.call("snapshot", location, f"--at={snapshot}", f"--manifest={manifest}")
+    listing = engine.ask("snapshot", location, at=snapshot, manifest=manifest)
     chunks: Chunks = listing["manifests"][0]["chunks"]
     return chunks
 

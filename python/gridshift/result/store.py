@@ -56,16 +56,16 @@ _UNCHECKED: ContextVar[list[_Claim] | None] = ContextVar("unchecked_claims", def
 """Inside `_checking_once`, the claims under which something has been read."""
 
 
-def ask_about_source(*arguments: str, **options: Any) -> dict[str, Any]:
-    """As `engine.call`. If an interrupted edit keeps a source from being read, it is finished."""
+def ask_about_source(query: str, source: str, **options: Any) -> dict[str, Any]:
+    """As `engine.ask`. If an interrupted edit keeps a source from being read, it is finished."""
     try:
-        return engine.call(*arguments, **options)
+        return engine.ask(query, source, **options)
     except DestinationInUse as refusal:
         from gridshift.edit.target import finish_edit_behind
 
-        if not finish_edit_behind(refusal):
+        if engine.of(source).is_remote or not finish_edit_behind(refusal):
             raise
-    return engine.call(*arguments, **options)
+    return engine.ask(query, source, **options)
 
 
 def planned_objects(source: str, plan: str) -> tuple[dict[str, bytes], list[dict[str, str]]]:

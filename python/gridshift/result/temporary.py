@@ -7,7 +7,6 @@ killed one left, and removes them (journals 413 and 684).
 from __future__ import annotations
 
 import contextlib
-import fcntl
 import hashlib
 import json
 import os
@@ -53,7 +52,7 @@ class _Store:
             if "://" in location:
                 os.makedirs(os.path.dirname(_lock_path(location)), 0o700, exist_ok=True)
             self._lock = open(_lock_path(location), "x+", opener=_private)  # noqa: SIM115
-            fcntl.flock(self._lock, fcntl.LOCK_EX)
+            _lock(self._lock, waits=True)
             self._note(socket.gethostname())
 
     def _note(self, line: object) -> None:
@@ -93,6 +92,7 @@ _open_stores: set[_Store] = set()
 @contextlib.contextmanager
 def temporary_store(folder: Location | None, cluster: Cluster) -> Iterator[str]:
     """A new location in `folder`, which is removed afterwards."""
+    engine.binary()  # Without an engine, nothing could read or write the store.
     is_private = folder is None and cluster is None
     folder = absolute(folder or (tempfile.gettempdir() if is_private else _folder_for(cluster)))
     prefix = f"{folder.rstrip('/')}/.gridshift-"
@@ -142,6 +142,12 @@ def _lock_path(location: str) -> str:
     return f"{cache}/gridshift/{hashlib.sha256(folder.encode()).hexdigest()[:16]}{name}{_LOCK}"
 
 
+def _lock(file: IO[str], waits: bool) -> None:
+    import fcntl  # Only Unix has it, and so does any machine that has the binary.
+
+    fcntl.flock(file, fcntl.LOCK_EX | (0 if waits else fcntl.LOCK_NB))
+
+
 def _private(path: str, flags: int) -> int:
     return os.open(path, flags | os.O_APPEND | os.O_NOFOLLOW | os.O_NONBLOCK, 0o600)
 
@@ -151,7 +157,7 @@ def _remove_if_abandoned(location: str, cluster: Cluster) -> None:
     if os.lstat(lock_path := _lock_path(location)).st_uid != os.geteuid():
         return
     with open(lock_path, "r+", opener=_private) as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        _lock(lock, waits=False)
         host, *jobs = map(json.loads, lock)
         if host == socket.gethostname() and not any(_may_be_open(*job) for job in jobs):
             _remove(location, cluster)
