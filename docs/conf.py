@@ -15,7 +15,8 @@ CONTENTS = {
     "Using it": [
         *("docs/tutorial", "docs/command-line", "docs/recipes", "docs/from-xarray-xclim-cdo"),
         *("docs/climatologies", "docs/combining", "docs/regridding", "docs/climate"),
-        *("docs/functions", "docs/encoding", "docs/updating", "docs/icechunk", "docs/limits"),
+        *("docs/functions", "docs/encoding", "docs/updating", "docs/icechunk", "docs/remote"),
+        "docs/limits",
     ],
     "Reference": [
         *("docs/api", "docs/reference", "docs/sources", "docs/results", "docs/guarantees"),

@@ -10,6 +10,7 @@ runs. No array data passes through Python until a result is read.
 
     api ── logical plan ──► engine ══► the `gridshift` binary ──► DEST
      ▲                        │ dask: starts nodes beside Dask's workers
+     │                        │ remote: or asks a cluster's HTTPS API
      └──── xarray.Dataset ◄── result ◄─────────────────────────────┘
 """
 
@@ -36,6 +37,7 @@ from gridshift.errors import (
     AccessDenied,
     ClusterBusy,
     ClusterTooSmall,
+    ConnectionFailed,
     CorruptInput,
     DestinationInUse,
     Failure,
@@ -53,6 +55,7 @@ from gridshift.errors import (
     UnknownName,
 )
 from gridshift.manage import delete, share
+from gridshift.remote.client import RemoteClient, connect
 from gridshift.udf.function import function
 
 __all__ = [
@@ -62,6 +65,7 @@ __all__ = [
     "ClusterTooSmall",
     "Coarsen",
     "Computation",
+    "ConnectionFailed",
     "CorruptInput",
     "DataArray",
     "DataTree",
@@ -81,6 +85,7 @@ __all__ = [
     "Options",
     "Plan",
     "Regions",
+    "RemoteClient",
     "RequestRefused",
     "Resample",
     "ResultReplaced",
@@ -94,6 +99,7 @@ __all__ = [
     "combine_by_coords",
     "combine_nested",
     "concat",
+    "connect",
     "corr",
     "cov",
     "delete",

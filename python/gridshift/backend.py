@@ -3,8 +3,6 @@
 from __future__ import annotations
 
 import contextlib
-import textwrap
-import warnings
 from collections.abc import Iterable
 from typing import Any
 
@@ -13,11 +11,12 @@ from xarray.backends import BackendEntrypoint, StoreBackendEntrypoint
 
 from gridshift import engine
 from gridshift.edit.recovery import Unfinished
-from gridshift.errors import IncompleteResult
 from gridshift.locations import Location, absolute
-from gridshift.result.snapshot import SnapshotStore, pinned
+from gridshift.result.basic_store import BasicStore
+from gridshift.result.completeness import check_report
+from gridshift.result.snapshot import pinned
 from gridshift.result.store import StoredResult, claim_at, default_chunks, store_of
-from gridshift.stores import StorageOptions, register
+from gridshift.stores import StorageOptions
 
 
 def open(
@@ -51,11 +50,13 @@ def open(
     IncompleteResult
         If chunks are missing, and `partial` is False.
     """
-    return open_stored(pinned(register(store, storage_options)), partial, **options)
+    reader = engine.of(store)
+    stored = reader.pinned(reader.locate(store, storage_options), partial=partial)
+    return open_stored(stored, partial, **options)
 
 
 def open_stored(location: Any, partial: bool = False, **options: Any) -> Any:
-    """Like `open`, for a location that is registered, or for one snapshot of a repository."""
+    """Like `open`, for a location that is registered, or for what `Engine.pinned` gives."""
     options.setdefault("chunks", default_chunks())
     group = options.pop("group", None)
 
@@ -99,7 +100,7 @@ class GridshiftBackend(BackendEntrypoint):
         concat_characters: bool = True,
     ) -> xr.Dataset:
         location = filename_or_obj
-        if not isinstance(location, SnapshotStore):
+        if not isinstance(location, BasicStore):
             location = pinned(absolute(location))
         groups = _checked_groups(location, partial, decode_times is not False)
         if (name := (group or "").strip("/")) not in groups:
@@ -116,53 +117,19 @@ class GridshiftBackend(BackendEntrypoint):
 
 
 def _checked_groups(
-    location: str | SnapshotStore, partial: bool, decode_times: bool
+    location: str | BasicStore, partial: bool, decode_times: bool
 ) -> dict[str, StoredResult]:
     """The groups of the very result that was checked, and not of one that has begun there since."""
-    # A snapshot is always whole, whatever a later job is doing.
-    if isinstance(location, SnapshotStore):
+    # A snapshot is always whole, and a remote cluster has checked the version that it serves.
+    if isinstance(location, BasicStore):
         return StoredResult.groups(location, partial, decode_times)
     before = None
     with contextlib.suppress(Exception):  # The check says better why a store cannot be read.
         before = claim_at(location)
     while True:
-        _check(location, partial)
+        report = engine.ask("verify", location, quick=True)
+        check_report(location, report, partial, lambda: Unfinished.find(store_of(location)))
         groups = StoredResult.groups(location, partial, decode_times)
         if (after := claim_at(location)) == before:
             return groups
         before = after
-
-
-def _check(location: str, partial: bool) -> None:
-    report = engine.ask("verify", location, quick=True)
-    for warning in report["warnings"]:
-        warnings.warn(f"{location}: {warning}", stacklevel=2)
-    if report["complete"] or partial:
-        return
-    if report.get("unfinished_update"):
-        if Unfinished.find(store_of(location)):
-            raise IncompleteResult(
-                f"an append or a region write of {location} is unfinished\n"
-                "  Unless it is still running, opening the store with gridshift.source finishes it."
-            )
-        is_whole = report["unfinished_update"] == "computing"
-        raise IncompleteResult(
-            f"an update of {location} is unfinished\n"
-            "  Unless it is still running, run it again to finish it."
-            + " Or pass partial=True to read the result from before it."
-            * is_whole
-        )
-    missing = [one["label"] for one in report["sub_shuffles"] if not one["published"]]
-    changed = [one["key"] for one in report["findings"] if one["flaw"] == "damaged"]
-    if changed and not report["missing"]:
-        raise IncompleteResult(
-            f"{location} is not as its job wrote it: another program has changed "
-            f"{textwrap.shorten(', '.join(changed), 200)}, or it is damaged\n"
-            "  If that was meant, as an append by xarray is, open it with xarray.open_zarr. "
-            "Otherwise `gridshift verify` says what to do."
-        )
-    missing = missing or [f"a sound {finding['key']}" for finding in report["findings"]]
-    raise IncompleteResult(
-        f"{location} lacks {textwrap.shorten(', '.join(missing), 200) or 'some metadata'}\n"
-        "  Run the same request again to complete it, or pass partial=True to read what is there."
-    )

@@ -19,6 +19,7 @@ from gridshift.errors import GridshiftError, ResultReplaced
 from gridshift.escape import escape
 from gridshift.locations import Location, absolute
 from gridshift.result.store import opened_for
+from gridshift.stores import remote_of
 
 _HIDDEN = "(private)"
 """What the cluster shows as the source and the result of another user's job."""
@@ -80,8 +81,9 @@ class Client(NamedCluster):
 
     def job(self, job_id: str) -> Job:
         """The job with this id. Its `result` has the form that `gridshift.open` gives."""
-        dest = engine.on(self).status(job_id)["dest"]
-        return engine.on(self).follow(job_id, lambda job: _open_result(job, dest))
+        runner = engine.on(self)
+        dest = runner.status(job_id)["dest"]
+        return runner.follow(job_id, lambda job: _open_result(job, runner.locate(dest)))
 
     def __repr__(self) -> str:
         try:
@@ -136,7 +138,7 @@ def _open_result(job: str, dest: str) -> xr.Dataset:
     try:
         result: xr.Dataset = opened_for(job, dest, backend.open_stored)
     except ResultReplaced:
-        if (name := _result_name(dest)) == dest:
+        if remote_of(dest) or (name := _result_name(dest)) == dest:
             raise
         if _is_netcdf(name):
             raise GridshiftError(

@@ -140,6 +140,10 @@ class JobCancelled(GridshiftError):
     """The job was cancelled. What it committed is kept, as after `JobFailed`."""
 
 
+class ConnectionFailed(GridshiftError):
+    """A remote cluster does not answer, or is not shown to be the right one. Its jobs go on."""
+
+
 class ResultReplaced(GridshiftError):
     """A result was overwritten or removed after it was opened."""
 

@@ -125,6 +125,8 @@ def _common_remote(locations: Sequence[str]) -> Engine | None:
 
 def of_source(location: Location, storage_options: StorageOptions = None) -> Address:
     """Like `register`. A source takes over credentials that were given before, but no endpoint."""
+    if remote := remote_of(location):
+        return remote.locate(location, storage_options)
     url, owner, options = _parse(location, storage_options)
     if options:
         _given[owner] = options
@@ -145,7 +147,7 @@ def of_job(source: str, dest: str, has_options: bool) -> Address:
 
 def remember(address: Address) -> None:
     """Registers `address` again, with the options that it has for its own store."""
-    if owner := _parse(address)[1]:
+    if not address.remote and (owner := _parse(address)[1]):
         _given.pop(owner, None)
         _given.update({owner: dict(address.stores[owner])} if address.stores[owner] else {})
 
@@ -155,6 +157,20 @@ def register(location: Location, storage_options: StorageOptions = None) -> str:
     url, owner, options = _parse(location, storage_options)
     if options:
         _given[owner] = options
+    return url
+
+
+def without_credentials(location: str, storage_options: StorageOptions) -> str:
+    """`location` for a remote cluster. Refuses credentials and endpoints: it has its own."""
+    is_path = "://" not in location
+    url, _, options = (
+        (location, "", storage_options) if is_path else _parse(location, storage_options)
+    )
+    if options:
+        raise RequestRefused(
+            f"a remote cluster is sent no storage_options, password or query for {url}\n"
+            f"  Its operator can give them to the nodes, in {_VARIABLE}."
+        )
     return url
 
 

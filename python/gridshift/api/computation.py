@@ -6,7 +6,7 @@ import copy
 import dataclasses
 import os
 import warnings
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from typing import Any, Literal, Unpack
 
 import xarray as xr
@@ -130,9 +130,7 @@ class Computation(Request):
             running_cluster_folder(cluster)  # Refuses what is no cluster.
         if options.keys() - ({"memory", "threads"} if cluster is None else set()):
             return None
-        check_have_their_units(
-            logical_plan.with_all_inputs(own.node for own in self._written.values())
-        )
+        check_have_their_units(self._nodes())
         plan, budgets = self._split_undecoded(options | WHOLE_AND_COMPACT)
         limit = _MAX_INPUT_BYTES if cluster is None else _MAX_INPUT_BYTES_BESIDE_CLUSTER
         flags = engine.flags(budgets | {"max_input": limit, "functions": cluster is None})
@@ -149,8 +147,12 @@ class Computation(Request):
                     result[name] = companion.variable.load()
         return result
 
+    def _nodes(self) -> set[logical_plan.Node]:
+        """All operators of the plan."""
+        return logical_plan.with_all_inputs(variable.node for variable in self._written.values())
+
     def _warn_of_what_a_copy_omits(self) -> None:
-        nodes = [*logical_plan.with_all_inputs(own.node for own in self._written.values())]
+        nodes = self._nodes()
         if self._is_whole and all(node.op in ("scan", "rechunk") for node in nodes):
             each = (node.opened.omitted.items() for node in nodes if node.opened)
             for name, reason in sorted({item for own in each for item in own}):
@@ -199,6 +201,7 @@ class Computation(Request):
             A name for files of each period, to which any request with this name may add periods.
             Without it, a request may if it computes the same from the same source.
         """
+        runner = engine.of(self._source, cluster)
         overwrite = not is_pattern(absolute(path)) if mode is None else _overwrites(mode)
         plan, _ = self._split(options, is_netcdf=True)
         if len(self._written) > 1 and isinstance(joined := self._template(), xr.Dataset):
@@ -214,15 +217,10 @@ class Computation(Request):
             overwrite=overwrite,
             memory=options.get("memory"),
         ) as export:
-            job = self._start(
-                export.staging,
-                cluster,
-                options,
-                replaces=export.replaces,
-                plan=export.staged_plan,
-                staging=True,
-            )
-            job.wait(progress)
+            check_are_not_origins(export.replaces, self._nodes())
+            request = self._job_request(options, export.staged_plan)
+            request = dataclasses.replace(request, replaces=export.replaces)
+            runner.stage(request, export.staging, progress)
             files = export.write()
         for warning in export.warnings:
             warnings.warn(warning, stacklevel=2)
@@ -278,6 +276,11 @@ class Computation(Request):
         _check_may_lose(mode, allow_loss)
         self._check_is_readable()
         if edit := Edit.of(mode, append_dim, region, same_units):
+            if (runner := engine.of(self._source, cluster)).is_remote:
+                raise RequestRefused(
+                    f'append_dim, region, mode="a" and mode="r+" cannot be used with {runner} yet\n'
+                    '  mode="update" brings a result up to date with its source.'
+                )
             return edit_store(self, store, edit, options, cluster, progress=progress, trace=trace)
         job = self._start(store, cluster, options, trace, **_switches(mode or "w-", allow_loss))
         return job.result(progress)
@@ -308,24 +311,20 @@ class Computation(Request):
         options: Options,
         trace: str | os.PathLike[str] | None = None,
         detach: bool = False,
-        replaces: Sequence[str] = (),
-        plan: str | None = None,
         **switches: bool,
     ) -> Job:
         runner = engine.of(self._source, cluster)
         request = dataclasses.replace(
-            self._job_request(options, plan),
+            self._job_request(options),
             switches=switches,
-            replaces=replaces,
             trace=trace,
             detach=detach,
         )
         dest = runner.destination(request, store)
         if dest.lower().endswith((".nc", ".nc4")):
             raise RequestRefused(f"{dest} is no name for a Zarr store\n  Use to_netcdf.")
-        nodes = logical_plan.with_all_inputs(own.node for own in self._written.values())
-        changes_dest = switches.get("overwrite") or switches.get("update")
-        check_are_not_origins([dest] if changes_dest else replaces, nodes)
+        if switches.get("overwrite") or switches.get("update"):
+            check_are_not_origins([dest], self._nodes())
 
         def shaped(stored: Stored) -> Any:
             return self._combine(self._parts(_open_groups(stored, default_chunks())), merge_parts)
@@ -336,13 +335,11 @@ class Computation(Request):
 
         return runner.start(request, dest, open_result)
 
-    def _job_request(self, options: Options, plan: str | None) -> JobRequest:
+    def _job_request(self, options: Options, plan: str | None = None) -> JobRequest:
         """The job that runs `plan`, or else this request's own, once it has passed its checks."""
         self._check_is_readable()
         self._warn_of_what_a_copy_omits()
-        check_have_their_units(
-            logical_plan.with_all_inputs(own.node for own in self._written.values())
-        )
+        check_have_their_units(self._nodes())
         plan, given = plan or self._split(options)[0], options.get("storage_options")
         return JobRequest(self._source, plan, node_options_of(options), given)
 

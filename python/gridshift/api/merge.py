@@ -24,6 +24,7 @@ from gridshift.api.time_axis import refusal_for_times
 from gridshift.api.user_functions import plain_attributes
 from gridshift.api.variable import Variable
 from gridshift.errors import RequestRefused
+from gridshift.stores import remote_of
 
 _OF_MERGE = {"compat", "join", "fill_value", "time_gaps"}
 _AS_A_SOURCE = {"data_vars": "minimal", "coords": "minimal", "compat": "override", "join": "exact"}
@@ -133,6 +134,8 @@ def open_mfdataset(
             )
         return joined
     if isinstance(paths, str | os.PathLike):
+        if remote := remote_of(paths):
+            raise RequestRefused(f"the files on {remote} cannot be listed yet\n  Give a list.")
         pattern, paths = paths, sorted(glob.glob(os.path.expanduser(paths)))
         if not paths:
             raise RequestRefused(f"no local file matches {pattern}\n  Give URLs as a list.")

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import itertools
+import posixpath
 import re
 from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass, replace
@@ -18,6 +19,7 @@ from gridshift.api.logical_plan import NOTE, Node
 from gridshift.edit.history import call_ids_in
 from gridshift.edit.patch import read_document
 from gridshift.errors import DestinationInUse
+from gridshift.stores import remote_of
 
 
 @dataclass(frozen=True)
@@ -75,11 +77,21 @@ def check_are_not_origins(replaced: Collection[str], nodes: Iterable[Node]) -> N
     The engine sees only the copy.
     """
     for node in nodes if replaced else ():
-        if (origin := origin_of(node)) and (place := place_holding(origin.files, replaced)):
+        if (origin := origin_of(node)) and (place := _place_read(origin, replaced)):
             raise DestinationInUse(
                 f"{place} is not overwritten: the request reads it\n"
                 "  Choose another name, or load the xarray object first."
             )
+
+
+def _place_read(origin: Origin, places: Collection[str]) -> str | None:
+    """One of `places` from which `origin` is read. They are this machine's, or one cluster's."""
+    if not any(map(remote_of, places)):
+        return place_holding(origin.files, places)
+    stores = (file.store for file in origin.files if isinstance(file, StorePath))
+    opened = (getattr(store, "location", None) for store in stores)
+    read = {(remote_of(place), posixpath.normpath(place)) for place in opened if place}
+    return next((it for it in places if (remote_of(it), posixpath.normpath(it)) in read), None)
 
 
 def _chunk_rule(lengths: tuple[int, ...], labels: Any) -> int | str | None:

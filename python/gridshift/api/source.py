@@ -30,7 +30,9 @@ from gridshift.stores import Address, StorageOptions, of_source
 from gridshift.wording import in_pythons_words
 
 
-class _SourceOptions(TypedDict, total=False):
+class SourceOptions(TypedDict, total=False):
+    """The keywords of `source`."""
+
     group: str | None
     absent_chunks: Literal["error", "fill"]
     valid_range: Literal["error", "apply", "ignore"]
@@ -43,9 +45,9 @@ class _SourceOptions(TypedDict, total=False):
 
 
 @overload
-def source(location: xr.DataArray, **options: Unpack[_SourceOptions]) -> DataArray: ...
+def source(location: xr.DataArray, **options: Unpack[SourceOptions]) -> DataArray: ...
 @overload
-def source(location: Any, **options: Unpack[_SourceOptions]) -> Dataset: ...
+def source(location: Any, **options: Unpack[SourceOptions]) -> Dataset: ...
 def source(
     location: Location | Iterable[Location] | xr.Dataset | xr.DataArray,
     *,
@@ -133,7 +135,8 @@ def source(
         return files[-1]
 
     location = as_one(location, register)
-    address = Address.of(absolute(f"{location}/{group.strip('/')}" if group else location), files)
+    location = f"{location}/{group.strip('/')}" if group else location
+    address = Address.of(location if files[0].remote else absolute(location), files)
     padding = extra_bytes if extra_bytes == "padding" else None
     described = ask_about_source(
         "describe", address, no_dates=True, time_overlaps=time_overlaps, extra_bytes=padding

@@ -9,6 +9,7 @@ from gridshift.engine.command import Report, find_binary
 from gridshift.engine.interface import Engine
 from gridshift.engine.local import LocalEngine
 from gridshift.errors import RequestRefused
+from gridshift.locations import Location
 from gridshift.stores import remote_of
 
 connected: list[Engine] = []
@@ -21,7 +22,7 @@ def on(cluster: Cluster) -> Engine:
     return remote or LocalEngine(cluster)
 
 
-def of(location: str | None, cluster: Cluster = None) -> Engine:
+def of(location: Location | None, cluster: Cluster = None) -> Engine:
     """The engine that `location` belongs to. Refuses a `cluster` that it does not reach.
 
     Any engine can answer what concerns no location, such as which reductions there are. A machine

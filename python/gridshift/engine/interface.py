@@ -39,7 +39,7 @@ class JobRequest:
     storage_options: StorageOptions = None
     """The credentials and the endpoint of the result's bucket."""
     switches: Mapping[str, bool] = field(default_factory=dict)
-    """Any of `overwrite`, `update`, `allow_loss` and `staging`."""
+    """Any of `overwrite`, `update`, `allow_loss` and, for `stage` alone, `staging`."""
     replaces: Sequence[str] = ()
     """Files that the caller will replace with the result, and which the job must not read."""
     trace: Location | None = None
@@ -67,12 +67,19 @@ class Engine(ABC):
         """What `gridshift plan` says of `request`, for the nodes that would run it."""
 
     @abstractmethod
-    def locate(self, location: Location, storage_options: StorageOptions = None) -> str:
+    def locate(self, location: Location, storage_options: StorageOptions = None) -> Address:
         """The location of a result, in the form that the other methods take."""
 
     @abstractmethod
     def destination(self, request: JobRequest, store: Location) -> Address:
         """Like `locate`, for the `store` that `request` is to write."""
+
+    @abstractmethod
+    def pinned(self, location: str, job: str | None = None, partial: bool = False) -> Stored:
+        """What to read of the result at `location`: that itself, or a store of one version of it.
+
+        The version is that of `job`, or else the newest, which may be incomplete if `partial`.
+        """
 
     @abstractmethod
     def start(self, request: JobRequest, dest: Address, open_result: Opener) -> Job:
@@ -83,6 +90,10 @@ class Engine(ABC):
         self, request: JobRequest, temp_store: Location | None, progress: bool | None
     ) -> AbstractContextManager[Stored]:
         """Runs the job to its end. Its result lasts as long as the context."""
+
+    @abstractmethod
+    def stage(self, request: JobRequest, folder: str, progress: bool | None) -> None:
+        """Runs the job to its end, and leaves its result in this machine's hidden `folder`."""
 
     @abstractmethod
     def status(self, job: str | None = None) -> Report:

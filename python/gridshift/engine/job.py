@@ -37,10 +37,10 @@ class Watcher(Protocol):
 class Job(ABC):
     """A running or finished job, as `submit` returns it."""
 
-    def __init__(self, open_result: Opener) -> None:
+    def __init__(self, open_result: Opener, id: str | None = None) -> None:
         self._open_result = open_result
         self._final_status: JobStatus | None = None
-        self.id: str = self.status().id
+        self.id: str = id or self.status().id
         """The id that `gridshift status`, `wait` and `cancel` take."""
 
     def __repr__(self) -> str:

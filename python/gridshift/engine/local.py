@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import dataclasses
 from collections.abc import Iterator, Sequence
 from typing import TYPE_CHECKING, Any
 
@@ -21,6 +22,7 @@ from gridshift.stores import Address, StorageOptions
 
 if TYPE_CHECKING:  # `--regrid` starts without xarray (journal 2021).
     from gridshift.engine.job import Job
+    from gridshift.result.store import Stored
 
 
 class LocalEngine(Engine):
@@ -41,12 +43,17 @@ class LocalEngine(Engine):
         options = {**request.node_options, "cluster": running_cluster_folder(self._cluster)}
         return self.ask("plan", request.source, plan=request.plan, **options)
 
-    def locate(self, location: Location, storage_options: StorageOptions = None) -> str:
-        return stores.register(location, storage_options)
+    def locate(self, location: Location, storage_options: StorageOptions = None) -> Address:
+        return Address.of(stores.register(location, storage_options), [])
 
     def destination(self, request: JobRequest, store: Location) -> Address:
         given = request.storage_options
         return stores.of_job(request.source, self.locate(store, given), has_options=bool(given))
+
+    def pinned(self, location: str, job: str | None = None, partial: bool = False) -> Stored:
+        from gridshift.result.snapshot import pinned
+
+        return pinned(location, job)
 
     def start(self, request: JobRequest, dest: Address, open_result: Opener) -> Job:
         from gridshift.engine.job import AttachedJob, DetachedJob
@@ -75,6 +82,10 @@ class LocalEngine(Engine):
         with temporary_store(temp_store, cluster) as location:
             self.start(request, self.destination(request, location), str).wait(progress)
             yield location
+
+    def stage(self, request: JobRequest, folder: str, progress: bool | None) -> None:
+        request = dataclasses.replace(request, switches={"staging": True})
+        self.start(request, self.destination(request, folder), str).wait(progress)
 
     def status(self, job: str | None = None) -> Report:
         return engine.call("status", self._folder(), *([] if job is None else [job]))

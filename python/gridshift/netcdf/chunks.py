@@ -143,8 +143,11 @@ def _spans(name: str, per_shard: np.ndarray | None) -> np.ndarray:
 def _read(
     name: str, corners: np.ndarray, spans: np.ndarray, _: Executor
 ) -> list[tuple[Point, bytes]]:
+    chunks = []
     with open(name, "rb", buffering=0) as file:
-        chunks = [os.pread(file.fileno(), length, offset) for offset, length in spans.tolist()]
+        for offset, length in spans.tolist():
+            file.seek(offset)
+            chunks.append(file.read(length))
     if sum(map(len, chunks)) != spans[:, 1].sum():
         raise OSError(f"{name} is cut short")
     return list(zip(map(tuple, corners.tolist()), chunks, strict=True))

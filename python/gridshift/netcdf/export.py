@@ -16,7 +16,7 @@ from typing import Any, Self
 
 import xarray as xr
 
-from gridshift import engine
+from gridshift import engine, portable
 from gridshift.engine.units import size
 from gridshift.errors import DestinationInUse, GridshiftError, RequestRefused
 from gridshift.escape import escape
@@ -75,6 +75,8 @@ class NetCdfExport:
         self._shape, self._overwrite, self._series = shape, overwrite, series
         # One client cannot read again all that a cluster has read.
         self._values_read: ValuesRead = "newest" if is_on_cluster or series else "all"
+        self._is_remote = engine.of(source).is_remote
+        """A remote cluster gives no records of its inputs, so only a named series is continued."""
         self._planned_records: dict[Path, list[Record]] = {}
         self._memory_bytes = None if memory is None else parse_bytes(memory)
         self._is_pattern, self._origin = is_pattern(self._path.name), UNKNOWN
@@ -93,9 +95,10 @@ class NetCdfExport:
         parts = self._parts(dataset := self._open(planned))
         self._origin = origin_of(self._source, self._plan, dataset, self._series)
         # A file such as `tmax_2019.nc` may be continued by a pattern.
-        if parts and (
-            self._is_pattern or (self._origin.recipes and re.search(r"\d\d", self._path.name))
-        ):
+        may_continue = self._origin.recipes and re.search(r"\d\d", self._path.name)
+        if self._is_remote:
+            _check_has_no_packed_range(dataset)
+        elif parts and (self._is_pattern or may_continue):
             self._planned_records = records_of(self._source, self._plan, parts, "none")
         self.staged_plan = self._staging.choose_codecs(parts.values())
         self.replaces = [str(file) for file in parts if file.exists() and not file.is_symlink()]
@@ -116,7 +119,8 @@ class NetCdfExport:
         kept = f"The new result is kept in {self.staging} until the next request for this name."
         now = origin_of(self._source, self._plan, dataset, self._series)
         self._origin = now._replace(recipes=sorted({*now.recipes} & {*self._origin.recipes}))
-        records = self._records(parts) if self._is_pattern and parts else self._planned_records
+        has_records = self._is_pattern and self._planned_records
+        records = self._records(parts) if has_records and parts else self._planned_records
         origins = {file: self._origin._replace(records=records.get(file)) for file in parts}
         unpacked = self._with_unpacked_ranges(dataset)
         try:
@@ -167,7 +171,7 @@ class NetCdfExport:
 
     def _with_unpacked_ranges(self, dataset: xr.Dataset) -> set[str]:
         """The variables whose valid range the engine takes for one of unpacked values."""
-        if not numbers.has_ranges(dataset):
+        if self._is_remote or not numbers.has_ranges(dataset):
             return set()
         groups = (
             os.path.join(self.staging, name.strip("/"))
@@ -238,7 +242,7 @@ class NetCdfExport:
         room = (limit_bytes or _DEFAULT_MEMORY_BYTES // _COPIES_OF_A_BLOCK) // max(
             block_bytes, 1 << 20
         )
-        self._threads = max(min(room, len(os.sched_getaffinity(0))), 1)
+        self._threads = max(min(room, portable.cores()), 1)
         for variable in dataset.variables.values():
             if variable.chunks is not None:
                 arrays = variable.encoding.get(STORED_ARRAYS, {}).get(variable.data.name, [])
@@ -283,9 +287,11 @@ class NetCdfExport:
         if not replaced:
             return
         read = engine.ask("schema", self._source, files=True, plan=self._plan)["files"]
-        # A link among `replaced` is itself replaced, which harms only a source that names it.
-        names = (os.path.join(os.path.realpath(file.parent), file.name) for file in map(Path, read))
-        if both := replaced.intersection([*names, *map(os.path.realpath, read)]):
+        if not self._is_remote:  # This machine may share the cluster's files, but only by name.
+            # A link among `replaced` is itself replaced, which harms only a source that names it.
+            names = (os.path.join(os.path.realpath(it.parent), it.name) for it in map(Path, read))
+            read = [*names, *map(os.path.realpath, read)]
+        if both := replaced.intersection(read):
             raise _refusal(min(both), "the request reads it", "Choose another name.")
 
     def _check(self, parts: Mapping[Path, xr.Dataset]) -> None:
@@ -345,6 +351,13 @@ class NetCdfExport:
 
     def _check_is_of_the_same_data(self, kept: Mapping[Path, Origin]) -> None:
         """Refuses to write a period unless the source still has what the others were made of."""
+        if self._is_remote and kept:
+            file, origin = next(iter(kept.items()))
+            raise DestinationInUse(
+                f"{self._path} has other periods, such as {file.name}, and a remote cluster cannot "
+                "yet check that they are of the same data\n  Write all in one request. If they "
+                f"belong together, give series= the name {escape(repr(origin.names()[0]))}."
+            )
         changed = changed_records(self._source, self._plan, kept)
         unrecorded = [file for file, origin in kept.items() if origin.records is None]
         outdated = [*dict.fromkeys(file for file, _ in changed), *unrecorded]
@@ -370,6 +383,18 @@ class NetCdfExport:
 
     def _hidden(self, purpose: str) -> Path:
         return self._path.with_name(f".{self._path.name}.gridshift-{purpose}")
+
+
+def _check_has_no_packed_range(dataset: xr.Dataset) -> None:
+    """Only the engine can tell from the staged result whether such a range is of stored numbers."""
+    for name, array in dataset.items():
+        if array.attrs.keys() & {"scale_factor", "add_offset"} and numbers.has_ranges(
+            dataset[[name]]
+        ):
+            raise RequestRefused(
+                f"{name} is packed and has a valid range, which a remote cluster cannot yet write "
+                "to NetCDF\n  Use compute().to_netcdf(), or to_zarr."
+            )
 
 
 def _sum_of_versions(records: Collection[Record]) -> int:

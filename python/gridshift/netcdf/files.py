@@ -3,8 +3,7 @@
 from __future__ import annotations
 
 import contextlib
-import ctypes
-import fcntl
+import importlib.util
 import itertools
 import os
 import re
@@ -15,6 +14,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import TextIO
 
+from gridshift import portable
 from gridshift.engine.forks import close_in_forks, no_fork
 from gridshift.errors import DestinationInUse, RequestRefused
 from gridshift.escape import escape
@@ -94,19 +94,43 @@ def _name_if_free(new: Path, file: Path) -> None:
 
 def _exchange(first: Path, second: Path) -> bool:
     """Swaps two files atomically, if both are there and the file system can. NFS cannot."""
-    rename = getattr(ctypes.CDLL(None), "renameat2", lambda *_: -1)
+    rename = portable.c_function("renameat2", otherwise=-1)
     return not rename(_AT_FDCWD, bytes(first), _AT_FDCWD, bytes(second), _RENAME_EXCHANGE)
 
 
 @contextlib.contextmanager
 def locked(path: Path, dest: Path) -> Iterator[None]:
     """Locks `dest` by the file `path`. The kernel releases the lock however this process ends."""
+    with contextlib.ExitStack() as held:
+        try:
+            _create_folders(path.parent)
+            has_flock = importlib.util.find_spec("fcntl") is not None
+            held.enter_context((_locked_by_flock if has_flock else _locked_by_opening)(path, dest))
+        except OSError as error:
+            raise RequestRefused(f"cannot write beside {dest}: {error}") from error
+        yield
+
+
+@contextlib.contextmanager
+def _locked_by_opening(path: Path, dest: Path) -> Iterator[None]:
+    """For Windows, where a file cannot be removed while any process has it open."""
     try:
-        _create_folders(path.parent)
-        lock = path.open("a")
-    except OSError as error:
-        raise RequestRefused(f"cannot write beside {dest}: {error}") from error
-    with lock:
+        path.unlink(missing_ok=True)
+    except PermissionError:
+        raise DestinationInUse(f"{dest} is being written by another command") from None
+    try:
+        with path.open("x"):
+            yield
+    finally:
+        with contextlib.suppress(OSError):  # The next holder may have it open by now.
+            path.unlink()
+
+
+@contextlib.contextmanager
+def _locked_by_flock(path: Path, dest: Path) -> Iterator[None]:
+    import fcntl
+
+    with path.open("a") as lock:
         try:
             fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
             # The last holder may have removed the file after it was opened here.
@@ -175,11 +199,12 @@ def copy_permissions(old: Path, new: Path) -> None:
     mode = stat.S_IMODE(found.st_mode)
     if found.st_uid != new.stat().st_uid:  # Another account's choice may only close it further.
         mode &= new.stat().st_mode
-    else:
+    elif hasattr(os, "getxattr"):
         with contextlib.suppress(OSError):
             os.setxattr(new, _ACCESS_ACL, os.getxattr(old, _ACCESS_ACL))
     try:
-        os.chown(new, -1, found.st_gid)
+        if hasattr(os, "chown"):
+            os.chown(new, -1, found.st_gid)
     except OSError:
         mode &= ~stat.S_IRWXG | mode << 3  # Another group gets no more than others had.
     with contextlib.suppress(PermissionError):  # Some file systems have no permissions.
@@ -188,7 +213,7 @@ def copy_permissions(old: Path, new: Path) -> None:
 
 def _has_default_acl(folder: Path) -> bool:
     try:
-        return bool(os.getxattr(folder, "system.posix_acl_default"))
+        return hasattr(os, "getxattr") and bool(os.getxattr(folder, "system.posix_acl_default"))
     except OSError:
         return False
 
@@ -222,7 +247,11 @@ def remove(folder: Path) -> None:
 
 
 def sync(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
+    """Flushes a file or a folder. Windows opens no folder, and flushes only what may be written."""
+    is_windows = not hasattr(os, "O_DIRECTORY")
+    if is_windows and (path.is_dir() or not os.access(path, os.W_OK)):
+        return
+    descriptor = os.open(path, os.O_RDWR if is_windows else os.O_RDONLY)
     try:
         os.fsync(descriptor)
     finally:

@@ -15,6 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import BinaryIO
 
+from gridshift import portable
 from gridshift.netcdf.series import UNKNOWN, Origin
 
 _MAGIC = b"gridshift result"
@@ -32,7 +33,9 @@ def append(path: Path, origin: Origin) -> None:
         text = json.dumps(origin._asdict()).encode()
         length = file.seek(0, os.SEEK_END) + file.write(text)
         file.flush()
-        file.write(_TRAILER.pack(_MAGIC, _HAS_ORIGIN, len(text), _checksum(file, length)))
+        checksum = _checksum(file, length)
+        file.seek(length)
+        file.write(_TRAILER.pack(_MAGIC, _HAS_ORIGIN, len(text), checksum))
 
 
 def is_unchanged(path: Path) -> bool:
@@ -77,11 +80,19 @@ def _checksum(file: BinaryIO, length: int) -> int:
     """The CRC-32 of the CRC-32s of the blocks in the first `length` bytes, found by threads."""
 
     def of_block(start: int) -> bytes:
-        block = os.pread(file.fileno(), min(_READ_BYTES, length - start), start)
-        return zlib.crc32(block).to_bytes(4)
+        return zlib.crc32(_read_at(file, min(_READ_BYTES, length - start), start)).to_bytes(4)
 
-    with ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), _MAX_THREADS)) as pool:
+    threads = min(portable.cores(), _MAX_THREADS) if hasattr(os, "pread") else 1
+    with ThreadPoolExecutor(threads) as pool:
         return zlib.crc32(b"".join(pool.map(of_block, range(0, length, _READ_BYTES))))
+
+
+def _read_at(file: BinaryIO, length: int, offset: int) -> bytes:
+    """Windows has no `pread`, so there only one thread may do this."""
+    if hasattr(os, "pread"):
+        return os.pread(file.fileno(), length, offset)
+    file.seek(offset)
+    return file.read(length)
 
 
 def _plain_crc(file: BinaryIO, length: int) -> int:

@@ -6,7 +6,6 @@ Nothing is decoded. The variables that a job computed are told from the others b
 from __future__ import annotations
 
 import contextlib
-import ctypes
 import json
 import math
 import os
@@ -21,6 +20,7 @@ from typing import Any, NamedTuple
 import numpy as np
 import xarray as xr
 
+from gridshift import portable
 from gridshift.netcdf import chunks, labels, numbers
 
 _RESERVED = re.compile(
@@ -39,7 +39,7 @@ _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
 @contextlib.contextmanager
 def returning_freed_blocks() -> Iterator[None]:
     """Stops glibc from keeping a freed block for each of zarr's threads (journal 965)."""
-    mallopt = getattr(ctypes.CDLL(None), "mallopt", lambda *_: 0)
+    mallopt = portable.c_function("mallopt", otherwise=0)
     mallopt(_M_MMAP_THRESHOLD, 1 << 20)
     try:
         yield
@@ -125,7 +125,7 @@ def write(
                 for corner, chunk in encoded:
                     target.id.write_direct_chunk(corner, chunk)
                 del encoded
-                if syncing.done():  # The disk works meanwhile.
+                if syncing.done() and hasattr(os, "fdatasync"):  # The disk works meanwhile.
                     syncing.result()
                     syncing = pool.submit(os.fdatasync, hdf5.id.get_vfd_handle())
             syncing.result()

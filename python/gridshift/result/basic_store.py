@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections.abc import AsyncIterator, Iterable
 
-from zarr.abc.store import ByteRequest, Store
+from zarr.abc.store import ByteRequest, OffsetByteRequest, RangeByteRequest, Store
 from zarr.core.buffer import Buffer, BufferPrototype, default_buffer_prototype
 
 
@@ -14,6 +14,8 @@ class BasicStore(Store):
     supports_writes: bool = False
     supports_deletes = supports_partial_writes = False
     supports_listing = True
+    withheld: dict[str, str] | None = None
+    """The documents that wait for their chunks, if the store knows them without a claim."""
 
     def keys(self, prefix: str) -> Iterable[str]:
         """The keys that are listed, of which at least those with this `prefix` are wanted."""
@@ -55,3 +57,14 @@ class BasicStore(Store):
         below = [key.removeprefix(folder) async for key in self.list_prefix(folder)]
         for name in dict.fromkeys(key.partition("/")[0] for key in below):
             yield name
+
+
+def as_slice(request: ByteRequest | None) -> slice:
+    """The bytes of an object that `request` asks for."""
+    if request is None:
+        return slice(None)
+    if isinstance(request, RangeByteRequest):
+        return slice(request.start, request.end)
+    return slice(
+        request.offset if isinstance(request, OffsetByteRequest) else -request.suffix, None
+    )

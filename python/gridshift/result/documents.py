@@ -2,8 +2,9 @@
 
 from __future__ import annotations
 
+import itertools
 import json
-from collections.abc import Callable
+from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
 from zarr.core.buffer import default_buffer_prototype
@@ -36,6 +37,23 @@ def nodes_of(root: StorePath, withheld: Callable[[], dict[str, str]]) -> tuple[N
         absent = {key: json.loads(text) for key, text in waiting.items() if key not in listed}
         nodes, waiting = _nodes(listed | absent), waiting if absent else {}
     return nodes, {key.rpartition("/")[0] for key in waiting if key.endswith(_OF_ARRAYS)}
+
+
+def file_lengths(array: Mapping[str, Any]) -> list[list[int]]:
+    """Along each axis of `array`, the length of each file. The last may reach beyond it."""
+    grid = array["chunk_grid"]["configuration"]
+    edges = grid["chunk_shape"] if "chunk_shape" in grid else grid["chunk_shapes"]
+    return [
+        [edge] * -(-size // edge) if isinstance(edge, int) else edge
+        for size, edge in zip(array["shape"], edges, strict=True)
+    ]
+
+
+def chunk_keys(array: Mapping[str, Any]) -> Iterator[str]:
+    """The key of each file of an `array` of format 3, within its folder."""
+    separator = array["chunk_key_encoding"].get("configuration", {}).get("separator", "/")
+    for index in itertools.product(*(range(len(lengths)) for lengths in file_lengths(array))):
+        yield separator.join(["c", *map(str, index)])
 
 
 def _consolidated(text_of: Callable[[str], bytes | str | None]) -> Nodes:

@@ -11,13 +11,13 @@ import json
 from collections.abc import Iterator, Mapping
 from typing import Any
 
-from zarr.abc.store import ByteRequest, OffsetByteRequest, RangeByteRequest
+from zarr.abc.store import ByteRequest, RangeByteRequest, Store
 from zarr.core.buffer import Buffer, BufferPrototype, default_buffer_prototype
 from zarr.core.sync import sync
 
 from gridshift import engine
 from gridshift.errors import RequestRefused, ResultReplaced
-from gridshift.result.basic_store import BasicStore
+from gridshift.result.basic_store import BasicStore, as_slice
 from gridshift.stores import zarr_store
 
 Chunks = Mapping[str, Any]
@@ -35,16 +35,16 @@ def pinned(location: str, job: str | None = None) -> str | SnapshotStore:
     if is_repository(location):
         listing = engine.ask("snapshot", location, at=job)
         if listing["id"]:
-            return SnapshotStore(location, listing)
+            return SnapshotStore(location, listing, zarr_store(location))
     return location
 
 
 class SnapshotStore(BasicStore):
     """Holds the documents in memory, and the root's with consolidated metadata."""
 
-    def __init__(self, location: str, listing: Mapping[str, Any]) -> None:
+    def __init__(self, location: str, listing: Mapping[str, Any], files: Store) -> None:
         self.location, self.snapshot = location, listing["id"]
-        self._files = zarr_store(location)
+        self._files = files
         self._manifests: dict[str, list[Any]] = {}
         for manifest in listing["manifests"]:
             self._manifests.setdefault(manifest["array"], []).append(manifest)
@@ -82,9 +82,9 @@ class SnapshotStore(BasicStore):
             return None
         if isinstance(place, str | bytes):
             inline = base64.b64decode(place) if isinstance(place, str) else place
-            return prototype.buffer.from_bytes(inline[_as_slice(byte_range)])
+            return prototype.buffer.from_bytes(inline[as_slice(byte_range)])
         file, offset, length = place
-        part = range(offset, offset + length)[_as_slice(byte_range)]
+        part = range(offset, offset + length)[as_slice(byte_range)]
         found = await self._files.get(file, prototype, RangeByteRequest(part.start, part.stop))
         if found is None or len(found) != len(part):
             raise ResultReplaced(
@@ -124,13 +124,3 @@ def _read_manifest(location: str, snapshot: str, manifest: str) -> Chunks:
     listing = engine.ask("snapshot", location, at=snapshot, manifest=manifest)
     chunks: Chunks = listing["manifests"][0]["chunks"]
     return chunks
-
-
-def _as_slice(request: ByteRequest | None) -> slice:
-    if request is None:
-        return slice(None)
-    if isinstance(request, RangeByteRequest):
-        return slice(request.start, request.end)
-    return slice(
-        request.offset if isinstance(request, OffsetByteRequest) else -request.suffix, None
-    )

@@ -31,14 +31,15 @@ from zarr.storage import MemoryStore, StorePath
 
 from gridshift import engine
 from gridshift.errors import DestinationInUse, IncompleteResult, ResultReplaced, StoreFailed
+from gridshift.result.basic_store import BasicStore
 from gridshift.result.concat import ConcatArray, ConcatPart, Presence, Readable
 from gridshift.result.dates import CFTIME_FILL, CftimeDates
-from gridshift.result.documents import nodes_of
+from gridshift.result.documents import file_lengths, nodes_of
 from gridshift.result.documents import read as _read
 from gridshift.result.gaps import WithGaps, attrs_with_gaps
 from gridshift.result.revisions import Revisions
-from gridshift.result.snapshot import SnapshotStore, pinned
-from gridshift.stores import zarr_store
+from gridshift.result.snapshot import pinned
+from gridshift.stores import remote_of, zarr_store
 
 STORED_ARRAYS = "gridshift_stored_arrays"
 """The key in an undecoded variable's encoding of the path and the document of each of its arrays.
@@ -88,11 +89,13 @@ def claim_at(location: str) -> bytes | None:
         return None
 
 
-def opened_for(job: str, location: str, opening: Callable[[str | SnapshotStore], Any]) -> Any:
+def opened_for(job: str, location: str, opening: Callable[[Stored], Any]) -> Any:
     """What `opening` makes of `location`, if that still holds the result that `job` committed.
 
     obstore does not ask again for an answer that is cut short, and soon gives up on errors.
     """
+    if remote := remote_of(location):  # The cluster checks the claim, and calls are repeated.
+        return opening(remote.pinned(location, job))
     import obstore.exceptions
 
     deadline = time.monotonic() + _OPENING_RETRY_S
@@ -109,7 +112,7 @@ def opened_for(job: str, location: str, opening: Callable[[str | SnapshotStore],
             time.sleep(1)
 
 
-def _opened_once_for(job: str, location: str, opening: Callable[[str | SnapshotStore], Any]) -> Any:
+def _opened_once_for(job: str, location: str, opening: Callable[[Stored], Any]) -> Any:
     try:
         with _checking_once():
             return opening(pinned(location, job))
@@ -272,6 +275,8 @@ class _Claim:
 
     def withheld(self) -> dict[str, str]:
         """The documents that wait for their chunks, by key (journal 660)."""
+        if isinstance(self.root.store, BasicStore) and self.root.store.withheld is not None:
+            return self.root.store.withheld
         if self.revisions and self.revisions.current:
             return {}
         return {own["key"]: own["text"] for own in self._own_record("withheld.json") or ()}
@@ -384,13 +389,7 @@ class _Array:
         return attrs
 
     def file_lengths(self) -> list[list[int]]:
-        """Along each axis, the length of each file. The last may reach beyond the array."""
-        grid = self.metadata["chunk_grid"]["configuration"]
-        edges = grid["chunk_shape"] if "chunk_shape" in grid else grid["chunk_shapes"]
-        return [
-            [edge] * -(-size // edge) if isinstance(edge, int) else edge
-            for size, edge in zip(self.metadata["shape"], edges, strict=True)
-        ]
+        return file_lengths(self.metadata)
 
     def values(self) -> Readable:
         stored = self._view(self.metadata["shape"], self.file_lengths())
