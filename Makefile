@@ -91,15 +91,17 @@ check-recent: dev python-tools
 check-oldest: dev python-tools
 	$(call check-files,.venv,not recent and not alone,$(filter-out $(IN_RECENT),$(WHOLE_TESTS) $(QUICK_TESTS)))
 
-# An sdist, and a wheel that is built from it. Zig links the binary against glibc 2.17.
+# An sdist, a wheel that is built from it, and that wheel without its binary, for remote clients.
+# Zig links the binary against glibc 2.17.
 ARCH ?= $(shell uname -m)
 WHEEL = dist/*_$(ARCH).whl
 wheel: .tools/wheel/.synced
-	rm -f $(WHEEL) dist/*.tar.gz
+	rm -f $(WHEEL) dist/*-any.whl dist/*.tar.gz
 	PATH="$(abspath .tools/wheel/bin):$$PATH" CARGO_TARGET_DIR=$(abspath $(or $(CARGO_TARGET_DIR),target)) \
 		maturin build --sdist --release --locked --zig --compatibility manylinux2014 \
 		--target $(ARCH)-unknown-linux-gnu --out dist
 	.tools/wheel/bin/auditwheel show $(WHEEL) | grep manylinux_2_17_$(ARCH)
+	.tools/wheel/bin/python .ci/client_wheel.py $(WHEEL)
 
 # Installs the wheel in an environment of its own, and checks that it gives the recorded bytes.
 test-wheel: | $(UV)

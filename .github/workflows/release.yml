@@ -38,15 +38,40 @@ jobs:
           quay.io/pypa/manylinux2014_${{ matrix.arch }}
           gridshift run 'synth://?years=2019..2019&grid=8x10' /tmp/p90.zarr --reduce quantile:0.9
       - if: matrix.arch != 'x86_64'
-        run: rm dist/*.tar.gz
+        run: rm dist/*.tar.gz dist/*-any.whl
       - uses: actions/upload-artifact@v4
         with:
           name: ${{ matrix.arch }}
           path: dist/
 
+  client:
+    needs: build
+    strategy:
+      matrix:
+        runner: [macos-15, windows-2025]
+    runs-on: ${{ matrix.runner }}
+    defaults:
+      run:
+        shell: bash
+    steps:
+      - uses: actions/checkout@v4
+        with:
+          persist-credentials: false
+      - uses: actions/setup-python@v5
+        with:
+          python-version: "3.13"
+      - uses: actions/download-artifact@v4
+        with:
+          path: dist/
+          merge-multiple: true
+      - name: Let pip choose among all the files of the release
+        run: pip install --no-index --no-deps --find-links dist gridshift
+      - run: pip install 'gridshift[netcdf]' pytest pytest-timeout
+      - run: pytest --noconftest tests/remote/test_connection.py
+
   publish:
     if: github.ref_type == 'tag'
-    needs: build
+    needs: [build, client]
     runs-on: ubuntu-24.04
     environment: release
     permissions:
