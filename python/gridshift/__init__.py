@@ -16,6 +16,7 @@ runs. No array data passes through Python until a result is read.
 
 from gridshift import climate
 from gridshift.api.alignment import align
+from gridshift.api.apply import apply
 from gridshift.api.apply_ufunc import apply_ufunc
 from gridshift.api.coarsen import Coarsen
 from gridshift.api.computation import Computation
@@ -94,6 +95,7 @@ __all__ = [
     "StoreFailed",
     "UnknownName",
     "align",
+    "apply",
     "apply_ufunc",
     "climate",
     "combine_by_coords",

@@ -265,10 +265,10 @@ def test_blocks_of_an_xarray_source_that_cannot_be_kept_are_refused(archive):
 
 def test_a_coordinate_that_a_function_changes_does_not_keep_its_old_value(archive, cluster):
     x = gridshift.source(archive).x
-    with pytest.raises(gridshift.RequestRefused, match="changes the coordinate lat"):
-        x.isel(lat=0).map_blocks(lambda block: block.assign_coords(lat=100.0))
+    moved = x.isel(lat=0).map_blocks(lambda block: block.assign_coords(lat=100.0))
+    assert moved.compute(cluster=cluster.location).lat == 100
     doubled = x.map_blocks(lambda block: block.assign_coords(area=block.area * 2))
-    with pytest.raises(gridshift.FunctionFailed, match="changes the coordinate area"):
+    with pytest.raises(gridshift.FunctionFailed, match="another coordinate area"):
         doubled.compute(cluster=cluster.location)
 
 

@@ -141,16 +141,25 @@ def test_a_less_common_package_is_refused_unless_setup_makes_its_settings(projec
     files = {"site-packages/model.py": model}
 
     answer = project.run(f"{script}options = dict()", files)
-    assert answer.startswith("refused: the function call uses model")
+    assert answer.startswith("refused: the function call ")
+    assert ("model.SCALE has another value" if case == "global" else "uses model") in answer
     assert "setup=" in answer
     assert project.run(f"{script}options = dict(setup=setup)", files) == "3.0"
 
 
-def test_a_less_common_package_is_refused_though_it_is_imported_inside(project):
-    script, files = INSIDE.format("model") + "\n", {"site-packages/model.py": LEVEL}
+@pytest.mark.parametrize("case", INSTALLED_SETTINGS)
+def test_a_less_common_package_without_settings_needs_no_setup(project, case):
+    files = {"site-packages/model.py": INSTALLED_SETTINGS[case][1]}
+    script = "def f():\n    import model\n    return model.scale()\nf()\noptions = dict()"
+    assert project.run(script, files) == ("1.0" if case == "compiled code" else "2.0")
 
-    assert "setup=None" in project.run(f"{script}options = dict()", files)
-    assert project.run(f"{script}options = dict(setup=None)", files) == "1.0"
+
+@pytest.mark.parametrize("place", ["LIMIT", "_limit", "_options['limit']"])
+def test_a_setting_is_noticed_though_it_changes_nothing_in_the_trial(project, place):
+    model = f"LIMIT = _limit = 1e6\n_options = dict(limit=1e6)\ndef level(x): return x > {place}"
+    script = f"import model\nmodel.{place} = 200\ndef f(x): return model.level(x)\n"
+    answer = project.run(f"{script}options = dict()", {"site-packages/model.py": model})
+    assert "has another value" in answer
 
 
 COMMON_EDITS = {

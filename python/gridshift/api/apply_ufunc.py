@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import functools
-import math
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Literal
@@ -12,14 +11,13 @@ import numpy as np
 import xarray as xr
 from numpy.typing import DTypeLike
 
-from gridshift.api import user_functions
+from gridshift.api import function_call
 from gridshift.api.dataset import DataArray, Dataset
+from gridshift.api.function_call import Arguments, FunctionCall, in_memory
 from gridshift.api.units import QUANTITY, without
-from gridshift.api.variable import Variable
 from gridshift.errors import RequestRefused
 from gridshift.udf import adapters
-from gridshift.udf.function import Function, function, stored_type
-from gridshift.udf.trial import Sample, Trial
+from gridshift.udf.function import Function, function
 
 
 def apply_ufunc(
@@ -98,23 +96,6 @@ def _is_elementwise(func: Callable[..., Any], kwargs: Mapping[str, Any] | None) 
     return isinstance(func, np.ufunc | np.vectorize) and func.signature is None and not kwargs
 
 
-def _differ(arrays: list[DataArray], dim: str) -> bool:
-    indexes = [array[dim].to_index() for array in arrays if dim in array.dims]
-    return not all(index.equals(indexes[0]) for index in indexes)
-
-
-def _of_one_length(arrays: list[DataArray], dim: str) -> list[DataArray]:
-    """`arrays` without labels along `dim`, and padded there, so that one tile holds them all."""
-    longest = max(array.sizes.get(dim, 0) for array in arrays)
-
-    def padded(array: DataArray) -> DataArray:
-        along = [name for name, labels in array.coords.items() if dim in labels.dims]
-        array = array._pinned([dim])._without_coordinates(along)
-        return array.isel({dim: np.arange(longest) % array.sizes[dim]})
-
-    return [padded(array) if dim in array.dims else array for array in arrays]
-
-
 @dataclass(frozen=True)
 class _Signature:
     """The arguments of `apply_ufunc`, but for the arrays."""
@@ -164,187 +145,122 @@ class _Call:
             arg._meeting(*args)._pinned(held) if isinstance(arg, DataArray) else arg for arg in args
         ]
         self._signature, self._args = signature, args
-        self._lazy = [arg for arg in args if isinstance(arg, DataArray)]
-        if not self._lazy:
+        if not any(isinstance(arg, DataArray) for arg in args):
             raise RequestRefused("none of the arguments is lazy\n  Use xarray.apply_ufunc.")
-        self._templates = [arg._template() if isinstance(arg, DataArray) else arg for arg in args]
-        self._arrays: list[Any] = [
-            template
-            for template in self._templates
-            if isinstance(template, xr.DataArray | xr.Variable)
-        ]
-        self._padded = [dim for dim in sorted(signature.excluded) if _differ(self._lazy, dim)]
-        for dim in self._padded:
-            self._lazy = _of_one_length(self._lazy, dim)
-        self._variables = [array._operand("") for array in self._lazy]
-        self._sizes = {str(dim): size for own in self._lazy for dim, size in own.sizes.items()}
-        self._core = list(dict.fromkeys(dim for core in signature.inputs for dim in core))
-        every_dim = dict.fromkeys(str(dim) for array in self._arrays for dim in array.dims)
-        self._loop_dims = [dim for dim in every_dim if dim not in self._core]
-        self._cut_dims = self._loop_dims if signature.may_cut else []
+        self._core = {dim for core in signature.inputs for dim in core}
+        dims = (str(dim) for arg in args for dim in getattr(arg, "dims", ()))
+        self._loop_dims = [dim for dim in dict.fromkeys(dims) if dim not in self._core]
+        self._arguments = Arguments(args, signature.excluded)
         self._check()
 
     def _check(self) -> None:
-        for place, (arg, core) in enumerate(
-            zip(self._templates, self._signature.inputs, strict=True)
-        ):
+        for place, (arg, core) in enumerate(zip(self._args, self._signature.inputs, strict=True)):
             if isinstance(arg, np.ndarray) and arg.ndim > len(core):
                 raise RequestRefused(
                     f"argument {place} is a NumPy array, which cannot be cut into blocks\n"
                     "  Make it a DataArray, or pass it in kwargs."
                 )
-            if hasattr(arg, "dims") and set(core) != set(arg.dims).intersection(self._core):
+            if hasattr(arg, "dims") and set(core) != self._core.intersection(arg.dims):
                 raise RequestRefused(
                     f"argument {place} has {arg.dims}, and the core dimensions {core}"
                     "\n  It must have all of its own, and none that are only another argument's."
                 )
-        if unknown := [dim for dim in self._loop_dims if dim not in self._sizes]:
-            raise RequestRefused(f"no lazy argument has {unknown}\n  Make them core dimensions.")
         if made := set(self._loop_dims).intersection(sum(self._signature.outputs, ())):
             raise RequestRefused(f"{made} must be in input_core_dims, to be in output_core_dims")
-        elements = math.prod(self._sizes.values())
-        if self._loop_dims and not self._cut_dims:
-            user_functions.check_can_be_whole(
+        if self._loop_dims and not self._signature.may_cut:
+            function_call.check_can_be_whole(
                 self._signature.udf,
-                elements,
+                max(array.template.size for array in self._arguments.arrays),
                 f'Pass dask="parallelized" if it treats each cell of {self._loop_dims} by itself.'
                 " Name the dimensions along which it works in input_core_dims.",
             )
-        arrays = [xr.DataArray(array) for array in self._arrays]
-        try:
-            xr.align(*arrays, join="exact", copy=False, exclude=self._signature.excluded)
-        except ValueError as error:
-            raise RequestRefused(f"the arguments do not match: {error}") from None
 
     def results(self) -> list[DataArray]:
         """An array for each output. All come from one operator, and so from the same calls."""
-        names = {getattr(array, "name", None) for array in self._named_arguments()}
-        arrays = [DataArray._of({variable.name: variable}) for variable in self._outputs()]
-        for array in arrays:
-            array._is_named = None not in names and (len(names) == 1 or self._signature.keeps_attrs)
-        self._signature.udf.end_call()
-        return arrays
-
-    def _named_arguments(self) -> list[Any]:
-        named = [arg for arg in self._args if isinstance(arg, DataArray | xr.DataArray)]
-        return named[:1] if self._signature.keeps_attrs else named
-
-    def _is_kept(self, dim: str) -> bool:
-        return dim in self._sizes and dim not in self._signature.excluded
-
-    def _outputs(self) -> list[Variable]:
-        signature, udf = self._signature, self._signature.udf
-        numbers = range(len(signature.outputs))
-        kept_by_each = [{*filter(self._is_kept, core)} for core in signature.outputs]
-        kept = set.intersection(*kept_by_each)
-        over = [dim for dim in self._core if dim in self._sizes and dim not in kept]
-        new = {
-            number: [dim for dim in signature.outputs[number] if dim not in kept]
-            for number in numbers
-        }
+        signature, arguments, udf = self._signature, self._arguments, self._signature.udf
+        cut = [dim for dim in self._loop_dims if signature.may_cut and dim in arguments.sizes]
+        lengths = arguments.sizes | dict.fromkeys(cut, 1)
+        sample, adapter = (
+            function_call.small_sample(arguments.stand_ins(), lengths),
+            self._adapter(),
+        )
         sizes = {
             str(dim): size
-            for array in self._arrays
-            for dim, size in array.sizes.items()
+            for arg in self._args
+            for dim, size in getattr(arg, "sizes", {}).items()
             if dim not in signature.excluded
         } | dict(signature.sizes)
-        dtypes = signature.dtypes and [signature.dtypes[number] for number in numbers]
-        is_known = dtypes and all(dim in sizes for dims in new.values() for dim in dims)
-        sample, tried = self._sample(), None
-        if not is_known or not udf.memory_bytes:
-            tried = udf.try_on_sample(self._adapter(over, new, {}), sample)
-        if not is_known:
-            dtypes = dtypes or [dtype for dtype, _ in self._results_of(tried, new, sizes)]
-            for dims, (_, shape) in zip(
-                new.values(), self._results_of(tried, new, sizes), strict=True
-            ):
-                sizes = dict(zip(dims, shape, strict=False)) | sizes
-        assert dtypes
-        outputs = [
-            (
-                self._output(dtype, new[number], sizes),
-                [*self._loop_dims, *signature.outputs[number]],
-            )
-            for number, dtype in zip(numbers, dtypes, strict=True)
-        ]
-        made = {dim: sizes[dim] for dims in new.values() for dim in dims}
-        lazy = [*zip(self._variables, (own._template() for own in self._lazy), strict=True)]
-        adapter = self._adapter(over, new, made)
-        if not signature.dtypes:
-            stored = [output["dtype"] for output, _ in outputs]
-            adapter = functools.partial(adapters.unrounded, adapter=adapter, dtypes=stored)
-        whole = [*kept, *(dim for dim in self._loop_dims if dim not in self._cut_dims)]
-        variables = user_functions.call(
-            self._variables,
-            outputs,
-            over=over,
-            whole=sorted(whole),
-            code=user_functions.code(udf, adapter, lazy, tried),
+        unknown = [dim for core in signature.outputs for dim in core if dim not in sizes]
+        dtypes, tried = signature.dtypes or [np.float64] * len(signature.outputs), None
+        if unknown or not signature.dtypes:
+            tried = udf.try_on(adapter, sample)
+            if tried.outcome:
+                dtypes = signature.dtypes or [result.dtype for result in tried.outcome.results]
+                for core, result in zip(signature.outputs, tried.outcome.results, strict=True):
+                    sizes = dict(zip(core[::-1], result.shape[::-1], strict=False)) | sizes
+            if unknown := [dim for dim in unknown if dim not in sizes]:
+                raise RequestRefused(
+                    f"the lengths of {unknown} are unknown, since a trial of the function on "
+                    f"stand-in values gave none\n  Give them in output_sizes."
+                    + f"\n  {tried.error}".rstrip()
+                )
+        templates = self._templates(dtypes, sizes)
+        call = FunctionCall(arguments, {(at, None): own for at, own in enumerate(templates)})
+        whole = sorted(call.kept.difference(cut))
+        variables = call.variables(
+            udf, adapter, tried or sample, may_round=bool(signature.dtypes), whole=whole
         )
-        variables = [
-            user_functions.with_coordinates_along(own - kept, variable, lazy)
-            for own, variable in zip(kept_by_each, variables, strict=True)
+        udf.end_call()
+        arrays = [DataArray._of({variable.name: variable}) for variable in variables]
+        for array, template in zip(arrays, templates, strict=True):
+            array._is_named = template.name is not None
+        return arrays
+
+    def _templates(
+        self, dtypes: Sequence[DTypeLike], sizes: Mapping[str, int]
+    ) -> list[xr.DataArray]:
+        """What xarray makes of results with these types and sizes, but without their units."""
+        signature = self._signature
+        if len(dtypes) != len(signature.outputs):
+            raise RequestRefused("output_dtypes needs a type for each list in output_core_dims")
+        zeros = [
+            np.broadcast_to(np.zeros((), dtype), [sizes[dim] for dim in (*self._loop_dims, *core)])
+            for dtype, core in zip(dtypes, signature.outputs, strict=True)
         ]
-        return (
-            variables if signature.keeps_attrs else [*map(Variable.without_attributes, variables)]
-        )
-
-    def _sample(self) -> Sample:
-        dtypes = [array.dtype.name for array in self._lazy]
-        return Sample(dtypes, self._sizes | dict.fromkeys(self._cut_dims, 1))
-
-    def _results_of(
-        self, tried: Trial | None, new: Mapping[int, Sequence[str]], sizes: Mapping[str, int]
-    ) -> Sequence[tuple[DTypeLike, Sequence[int]]]:
-        """What the trial has returned. If it has failed, float64 is assumed, but no size."""
-        assert tried is not None
-        unknown = [dim for dims in new.values() for dim in dims if dim not in sizes]
-        if unknown and not tried.results:
-            raise RequestRefused(
-                f"the lengths of {unknown} are unknown, since a trial of the function on a "
-                f"random sample failed with {tried.error}\n  Give them in output_sizes."
+        try:
+            made = xr.apply_ufunc(
+                lambda *_: tuple(zeros) if zeros[1:] else zeros[0],
+                *map(in_memory, self._args),
+                input_core_dims=signature.inputs,
+                output_core_dims=signature.outputs,
+                exclude_dims=set(signature.excluded),
+                keep_attrs=signature.keeps_attrs,
+                dask="allowed",
             )
-        return tried.results or [(np.float64, [])] * len(new)
+        except ValueError as error:
+            raise RequestRefused(f"cannot apply {signature.udf.name}: {error}") from None
+        templates = [*made] if zeros[1:] else [made]
+        for template in templates:
+            template.attrs = without(QUANTITY, template.attrs)
+        return templates
 
-    def _output(
-        self, dtype: DTypeLike, new: Sequence[str], sizes: Mapping[str, int]
-    ) -> dict[str, Any]:
-        def labels(dim: str) -> xr.DataArray | None:
-            having = (own for own in self._arrays if dim in getattr(own, "indexes", ()))
-            is_of_own_labels = dim in self._signature.excluded or dim in self._sizes
-            found = None if is_of_own_labels else next(having, None)
-            return None if found is None else found[dim]
-
-        first = next(own for own in self._args if hasattr(own, "dims"))
-        attributes = first.attrs if self._signature.keeps_attrs else {}
-        return {
-            "name": getattr(first, "name", None) or self._variables[0].name,
-            "dtype": stored_type(dtype, self._signature.udf.name),
-            "new_dims": [user_functions.new_dimension(dim, sizes[dim], labels(dim)) for dim in new],
-            "attributes": user_functions.plain_attributes(without(QUANTITY, attributes)),
-        }
-
-    def _adapter(
-        self, over: Sequence[str], new: Mapping[int, Sequence[str]], sizes: Mapping[str, int]
-    ) -> Any:
-        def name(dim: Any) -> str:
-            # A block may still have the axis of which a lazy argument has selected one element.
-            return str(dim) if dim in self._sizes else f"in memory/{dim}"
-
-        def described(arg: Any, core: Sequence[str]) -> tuple[Any, Any, Any]:
+    def _adapter(self) -> Any:
+        # A block may still have the axis of which a lazy argument has selected one element.
+        in_plan = {dim: dim for dim in self._arguments.sizes}
+        lazy, inputs = iter(self._arguments.arrays), list[tuple[Any, ...]]()
+        for arg, core in zip(self._args, self._signature.inputs, strict=True):
             if not hasattr(arg, "dims"):
-                return arg, None, {}
-            is_lazy = isinstance(arg, DataArray)
-            lengths = {name(dim): arg.sizes[dim] if dim in self._padded else None for dim in core}
-            return None if is_lazy else arg.values, [*map(name, arg.sizes)], lengths
-
+                inputs.append((arg, None, []))
+                continue
+            names = next(lazy).names if isinstance(arg, DataArray) else in_plan
+            dims, own_core = (
+                [names.get(dim, f"in memory/{dim}") for dim in own] for own in (arg.dims, core)
+            )
+            inputs.append((None if isinstance(arg, DataArray) else arg.values, dims, own_core))
         return functools.partial(
             adapters.ufunc,
             func=self._signature.func(),
-            inputs=list(map(described, self._args, self._signature.inputs)),
-            loop_dims=self._loop_dims,
-            outputs={number: (self._signature.outputs[number], new[number]) for number in new},
+            inputs=inputs,
+            loop_dims=[in_plan.get(dim, f"in memory/{dim}") for dim in self._loop_dims],
             output_count=len(self._signature.outputs),
-            over=over,
-            sizes=sizes,
         )

@@ -1,8 +1,9 @@
 """Calls a user's function on one block as xarray would. This code runs in the nodes' children.
 
 It is pickled by value, so it must import nothing of Gridshift. A child calls `adapter(arguments,
-region)`. `region` has a slice for each of the engine's dimensions, and every argument has all those
-axes, in that order. Each result has its new dimensions first, and then those that it keeps.
+region)`. `region` has a slice for each of the engine's dimensions. Every argument has all those
+axes, in that order, with the length 1 where it lacks one. Each result has its new dimensions
+first, and then those that it keeps.
 """
 
 from __future__ import annotations
@@ -19,31 +20,15 @@ import numpy as np
 Region = Mapping[str, slice]
 Dims = Sequence[str]
 GENERATORS = np.random.Generator, np.random.RandomState, np.random.BitGenerator, random.Random
-_DESCRIPTIONS = ("units", "units_metadata", "long_name", "standard_name", "cell_methods")
-_OPERATORS = "add and eq floordiv ge gt le lt matmul mod mul ne or pow sub truediv xor"
-_CHANGE_UNITS = (
-    "__array_ufunc__ cumulative_integrate differentiate dot integrate isin notnull rank reduce"
-)
-"""With `_OPERATORS`, xarray's methods that may change units. All reductions call `reduce`."""
-
-
-class _Inherited(str):
-    """An attribute that the function has not given to the array that now has it."""
-
-
-class _Described(np.ndarray):
-    """A trial's result, with the descriptions that the function itself has given it."""
-
-    stated: dict[str, str]
 
 
 def located(
     arguments: Sequence[np.ndarray],
     region: Region,
     *,
-    adapter: Callable[..., list[np.ndarray]],
+    adapter: Callable[..., Sequence[Any]],
     labels: Mapping[str, np.ndarray],
-) -> list[np.ndarray]:
+) -> Sequence[np.ndarray]:
     """Calls `adapter`, and adds the block's first and last `labels` to an exception."""
     try:
         return adapter(arguments, region)
@@ -68,7 +53,7 @@ def reduce(
     values = with_dims(arguments[0], list(region), dims)
     result = np.asarray(_unmasked(call_on_copies(func, kwargs, values)))
     kept = [dim for dim in dims if dim not in over]
-    _check_shape(result, kept, {dim: _length(region[dim]) for dim in kept})
+    check_shape(result, kept, {dim: _length(region[dim]) for dim in kept})
     return [with_dims(result, kept, [dim for dim in region if dim not in over])]
 
 
@@ -77,19 +62,14 @@ def ufunc(
     region: Region,
     *,
     func: Callable[..., Any],
-    inputs: Sequence[tuple[Any, Dims | None, Mapping[str, int | None]]],
+    inputs: Sequence[tuple[Any, Dims | None, Dims]],
     loop_dims: Dims,
-    outputs: Mapping[int, tuple[Dims, Dims]],
     output_count: int,
-    over: Dims,
-    sizes: Mapping[str, int],
 ) -> list[np.ndarray]:
-    """`apply_ufunc`.
+    """`apply_ufunc`. Each result has the `loop_dims`, and then its core dimensions.
 
     Each of `inputs` has its values (None for the next of `arguments`), its dimensions (None for
-    what is passed on as it is) and its core dimensions, each with its own length if it may be
-    padded. `outputs` has the core and the new dimensions of those that are wanted. `sizes` has the
-    lengths of the new ones that are known.
+    what is passed on as it is) and its core dimensions.
     """
     lazy, passed = iter(arguments), []
     for values, dims, core in inputs:
@@ -98,9 +78,8 @@ def ufunc(
         else:
             if values is None:
                 values = with_dims(next(lazy), list(region), dims)
-                values = values[(*(slice(core.get(dim)) for dim in dims), ...)]
             else:
-                cut = (region[dim] if dim in loop_dims else slice(None) for dim in dims)
+                cut = (slice(None) if dim in core else region.get(dim, slice(None)) for dim in dims)
                 values = values[(*cut, ...)].copy()
             first = min((loop_dims.index(dim) for dim in dims if dim not in core), default=None)
             values = with_dims(values, dims, [*([] if first is None else loop_dims[first:]), *core])
@@ -112,159 +91,38 @@ def ufunc(
         raise ValueError(
             f"it must return a tuple of {output_count} arrays, as output_core_dims has"
         )
-    kept, results = [dim for dim in region if dim not in over], []
-    for number, (made, new) in outputs.items():
-        result, dims = np.asarray(_unmasked(returned[number])), [*loop_dims, *made]
-        _check_shape(result, dims, {**{dim: _length(region[dim]) for dim in kept}, **sizes})
-        results.append(with_dims(result, dims, [*new, *kept]))
-    return results
+    return [np.asarray(_unmasked(result)) for result in returned]
 
 
-def blocks(
+def arranged(
     arguments: Sequence[np.ndarray],
     region: Region,
     *,
-    func: Callable[..., Any],
-    kwargs: Mapping[str, Any],
-    inputs: Sequence[tuple[Any, Any, Any]],
-    input_dims: Dims,
-    sizes: Mapping[str, int],
-    labels: Mapping[str, Any],
-    added: Mapping[str, Any],
-    outputs: Sequence[tuple[str | None, Dims]],
+    adapter: Callable[..., Sequence[Any]],
+    outputs: Sequence[tuple[Dims, Mapping[str, int]]],
     over: Dims,
-    kept_by_some: Dims,
-    units: Mapping[str | None, str] | None,
 ) -> list[np.ndarray]:
-    """`map_blocks`.
+    """Calls `adapter`, checks the shapes of its results, and puts their axes in the engine's order.
 
-    Each of `inputs` is a value, or else a lazy object's coordinates, its variables, and what makes
-    the object of a Dataset that has both.
-    `input_dims` are their dimensions. `region` may also have one of which a single element was
-    selected, and another argument may have all of that. `sizes` has the lengths
-    of the results' new dimensions, and `labels` the pandas index of all their dimensions, or None.
-    `added` has the coordinates that only the template has.
-    `outputs` has each wanted variable's name (None for a DataArray) and its new dimensions.
-    Those of `over` that are `kept_by_some` outputs count as new, and are as in the input.
-    `units` has those that the function must give some of them. In a trial it is None.
+    Each of `outputs` has the dimensions of a result, and the lengths of those that are new.
     """
-    import xarray as xr
-
-    shown = {dim: dim if dim in input_dims else f"selected/{dim}" for dim in region}
-    order, lazy, passed = list(shown.values()), iter(arguments), []
-    cuts = dict(zip(order, region.values(), strict=True))
-    for value, variables, finish in inputs:
-        if isinstance(value, xr.DataArray | xr.Dataset):
-            value = value.isel(cuts, missing_dims="ignore").copy()
-        else:
-            value = fresh(value)
-        if variables is not None:
-            for name, dims, attrs in variables:
-                value[name] = (dims, with_dims(next(lazy), order, dims), dict(attrs))
-            value = finish(value) if finish else value
-        passed.append(_as_inherited(value) if units is None else value)
-    if units is None:
-        _let_arithmetic_state_nothing()
-    returned = call_on_copies(func, kwargs, *passed)
-    kept = [shown[dim] for dim in region if dim not in over]
-    as_in_input = {dim: cuts[dim] for dim in (*kept, *kept_by_some)}
-    sizes = {**sizes, **{dim: _length(cut) for dim, cut in as_in_input.items()}}
+    kept = {dim: _length(indices) for dim, indices in region.items() if dim not in over}
     results = []
-    for name, new in outputs:
-        if not isinstance(returned, xr.DataArray if name is None else xr.Dataset):
-            raise TypeError(f"it returned a {type(returned).__name__}, unlike its template")
-        result: Any = returned if name is None else returned[name]
-        dims = [*new, *(dim for dim in kept if dim in labels)]
-        if set(result.dims) != set(dims):
-            raise ValueError(
-                f"it returned the dimensions {result.dims}, and its template has {dims}"
-            )
-        _check_shape(result, result.dims, sizes)
-        for dim in dims:
-            if labels[dim] is None or dim not in result.indexes:
-                continue
-            if not result.indexes[dim].equals(labels[dim][as_in_input.get(dim, slice(None))]):
-                raise ValueError(f"it returned other labels along {dim} than its template has")
-        for key in added.keys() & result.coords.keys():
-            expected = added[key].isel(as_in_input, missing_dims="ignore")
-            if not expected.broadcast_equals(result.coords[key].variable):
-                raise ValueError(
-                    f"it returned another coordinate {key} than its template has. If that depends "
-                    "on the values, return it as a variable."
-                )
-        for coordinates, variables, _ in inputs:
-            if variables is not None:
-                given = coordinates.isel(cuts, missing_dims="ignore")
-                check_coordinates(result, given, [*as_in_input])
-        values: Any = with_dims(result.values, result.dims, [*new, *kept])
-        if units is None:
-            values = values.view(_Described)
-            values.stated = _stated(result)
-        elif name in units and (found := result.attrs.get("units")) != units[name]:
-            raise ValueError(f"it returned the units {found!r}, and in its trial {units[name]!r}")
-        results.append(values)
+    for result, (dims, new) in zip(adapter(arguments, region), outputs, strict=True):
+        check_shape(result, dims, {**kept, **new})
+        # A block may still have the axis of which a lazy argument has selected one element.
+        others = (f"selected/{dim}" if dim in new else dim for dim in kept)
+        results.append(with_dims(result, dims, [*new, *others]))
     return results
-
-
-def _as_inherited(value: Any) -> Any:
-    """`value`. If it is an xarray object, its descriptions no longer count as stated."""
-    import xarray as xr
-
-    if isinstance(value, xr.DataArray | xr.Dataset | xr.Variable):
-        for own in (value, *(value.data_vars.values() if isinstance(value, xr.Dataset) else ())):
-            own.attrs = own.attrs | {key: _Inherited(text) for key, text in _stated(own).items()}
-    return value
-
-
-def _let_arithmetic_state_nothing() -> None:
-    """Changes xarray in the process of a trial, which ends with it.
-
-    The newest xarray passes attributes on through `tg_mean(x) - 273.15` and `x * cos(x.lat)`, and
-    so do its methods that change units.
-    """
-    import xarray as xr
-
-    def inheriting(method: Callable[..., Any]) -> Callable[..., Any]:
-        return functools.wraps(method)(lambda *args, **kwds: _as_inherited(method(*args, **kwds)))
-
-    operators = [f"__{side}{name}__" for name in _OPERATORS.split() for side in ("", "r", "i")]
-    for kind in (xr.DataArray, xr.Dataset, xr.Variable):
-        for name in (*operators, *_CHANGE_UNITS.split()):
-            if method := getattr(kind, name, None):
-                setattr(kind, name, inheriting(method))
-
-
-def _stated(array: Any) -> dict[str, str]:
-    """The descriptions of `array`, but for those that it has merely inherited."""
-    found = {key: array.attrs.get(key) for key in _DESCRIPTIONS}
-    texts = {key: text for key, text in found.items() if isinstance(text, str)}
-    return {key: str(text) for key, text in texts.items() if not isinstance(text, _Inherited)}
-
-
-def check_coordinates(result: Any, given: Any, kept: Dims) -> None:
-    """Raises if `result` has changed a coordinate that the engine will copy from `given`."""
-    for name, own in given.coords.items():
-        is_copied = name in result.coords and name not in result.dims and set(own.dims) <= set(kept)
-        if is_copied and not own.variable.broadcast_equals(result.coords[name].variable):
-            raise ValueError(
-                f"it changes the coordinate {name}, which the result takes from the input. "
-                "Leave it as it is, and assign it to the computed result."
-            )
-
-
-def as_array(dataset: Any, *, name: str | None) -> Any:
-    """The one variable of `dataset`, under its own `name`."""
-    (array,) = dataset.data_vars.values()
-    return array.rename(name)
 
 
 def unrounded(
     arguments: Sequence[np.ndarray],
     region: Region,
     *,
-    adapter: Callable[..., list[np.ndarray]],
+    adapter: Callable[..., Sequence[Any]],
     dtypes: Sequence[str],
-) -> list[np.ndarray]:
+) -> Sequence[np.ndarray]:
     """Calls `adapter`, and raises if `dtypes`, from a trial or a template, would round a result."""
     results = adapter(arguments, region)
     for result, dtype in zip(results, map(np.dtype, dtypes), strict=True):
@@ -325,19 +183,28 @@ def call_on_copies(func: Callable[..., Any], kwargs: Mapping[str, Any], /, *argu
     return fresh(func)(*arguments, **fresh(kwargs))
 
 
+def replaced(value: Any, change: Callable[[Any], Any]) -> Any:
+    """`value` with a `change` of all that it holds in lists, tuples, dicts and partials."""
+    kind = type(value)
+    if kind in (list, tuple):
+        return kind(replaced(item, change) for item in value)
+    if kind is dict:
+        return {key: replaced(item, change) for key, item in value.items()}
+    if kind is functools.partial:
+        return kind(value.func, *replaced(value.args, change), **replaced(value.keywords, change))
+    return change(value)
+
+
 def fresh(value: Any) -> Any:
     """A copy of all data in `value`. Functions, sentinels and what cannot be copied are shared.
 
     So are random generators, whose copies would give every cell the same numbers.
     """
-    kind = type(value)
-    if kind in (list, tuple):
-        return kind(map(fresh, value))
-    if kind is dict:
-        return {key: fresh(item) for key, item in value.items()}
-    if kind is functools.partial:
-        return kind(value.func, *fresh(value.args), **fresh(value.keywords))
-    if kind is object or callable(value) or isinstance(value, GENERATORS):
+    return replaced(value, _copied)
+
+
+def _copied(value: Any) -> Any:
+    if type(value) is object or callable(value) or isinstance(value, GENERATORS):
         return value
     # SciPy's distributions hold one.
     held = getattr(value, "random_state", None)
@@ -380,7 +247,7 @@ def _length(indices: slice) -> int:
     return int(indices.stop - indices.start)
 
 
-def _check_shape(result: Any, dims: Dims, sizes: Mapping[str, int]) -> None:
+def check_shape(result: Any, dims: Dims, sizes: Mapping[str, int]) -> None:
     expected = [sizes.get(dim) for dim in dims]
     if len(dims) != result.ndim or any(
         length not in (None, actual) for length, actual in zip(expected, result.shape, strict=True)

@@ -1,7 +1,8 @@
-"""Finds the places in common packages that a user may have edited (journal 1201).
+"""Finds the places in packages that a user may have edited (journals 1201 and 4401).
 
-Those packages keep many registries and caches, so only what they never change by themselves is
-compared with a fresh process: public numbers, and functions that stand in the place of others.
+The common packages keep many registries and caches, so only what they never change by themselves is
+compared with a fresh process: public numbers, and functions that stand in the place of others. Of a
+less common package all globals that hold plain data are compared.
 """
 
 from __future__ import annotations
@@ -9,7 +10,7 @@ from __future__ import annotations
 import functools
 import subprocess
 import sys
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Mapping
 from pathlib import Path
 from types import FunctionType, MethodType
 from typing import Any
@@ -85,15 +86,27 @@ def _is_users_own(file: str) -> bool:
     return not (is_gridshifts or (Path(file).is_file() and is_installed_at(Path(file))))
 
 
-def edited_places(pickled: Pickled) -> list[str]:
+def compared(pickled: Pickled) -> tuple[list[Place], dict[str, bool]]:
+    """The arguments of `trial.texts_at` for a function."""
+    packages = dict.fromkeys(pickled.packages_with_constants, False) | pickled.undeclared_packages
+    return editable_places(pickled.required_packages), packages
+
+
+def edited_places(pickled: Pickled, after_trial: Mapping[Place, str] | None) -> list[str]:
     """The places that this session has changed, and that the function's `setup` leaves otherwise.
 
-    What fails, or varies among new processes as the order of a set does, shows nothing.
+    What fails, or varies among new processes as the order of a set does, shows nothing. No process
+    is started if all was the same `after_trial`.
     """
-    request = editable_places(pickled.required_packages), pickled.packages_with_constants
-    here = trial.texts_at(*request)
+    places, packages = compared(pickled)
+    here = trial.texts_at(places, packages)
     edited, seen = set(here), []
-    for hash_seed in _HASH_SEEDS:
+    if after_trial is not None:
+        edited = {place for place in edited if after_trial.get(place, here[place]) != here[place]}
+    # A function may import a module only when it is called.
+    modules = {module for module, *_ in edited} if after_trial else set()
+    request = [*places, *((name,) for name in sorted(modules))], packages
+    for hash_seed in _HASH_SEEDS if edited else ():
         try:
             texts = trial.in_new_process(
                 "observe", (pickled.text, *request), _TIMEOUT_S, INHERITED_VARIABLES, hash_seed
@@ -109,4 +122,4 @@ def edited_places(pickled: Pickled) -> list[str]:
         }
         if not edited:
             break
-    return sorted(edited)
+    return sorted(map(".".join, edited))

@@ -9,18 +9,29 @@ import os
 import re
 import subprocess
 import sys
+import warnings
 from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass, field, replace
 from types import EllipsisType
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import DTypeLike
 
 from gridshift.api.logical_plan import Deferred
 from gridshift.errors import RequestRefused
-from gridshift.udf import adapters, edits, generators, identity, packages, pickling, trial
+from gridshift.udf import (
+    adapters,
+    edits,
+    generators,
+    identity,
+    packages,
+    pickling,
+    stand_ins,
+    trial,
+)
 from gridshift.udf.preparation import INHERITED_VARIABLES, UnsentVariableError
+from gridshift.udf.stand_ins import Adapter, Outcome, Sample
 
 _SPARE_BYTES = 64 << 20
 """What is added to a trial's memory, for the allocator and for libraries that load later."""
@@ -28,6 +39,27 @@ _BYTES_PER_ELEMENT = 48
 """The memory for each element of a block: six temporary arrays of float64."""
 _SHOWN_LINES = 20
 _SHOWN_GLOBALS = 5
+_SETTING_TOLERANCE = 1e-6
+"""By how much a result may differ between two processes, since threads add in another order."""
+_SETUP_ADVICE = "Make your settings in gridshift.function(func, setup=FUNCTION)."
+
+
+class Trial(NamedTuple):
+    """What calling an `adapter` on a `sample` has shown."""
+
+    adapter: Adapter
+    sample: Sample
+    outcome: Outcome | None
+    """None if the function has raised an exception for all values."""
+    error: str = ""
+    memory_bytes: int = 0
+    """The peak of the process's private memory."""
+    files: Collection[str] = ()
+    """The files and listings that it has read, apart from installed ones, if it has a version."""
+    draws: bool = False
+    """Whether it has changed the state of a random generator that came with it."""
+    texts: Mapping[trial.Place, str] | None = None
+    """What the packages held afterwards, where the user may have edited them."""
 
 
 @dataclass(frozen=True)
@@ -58,9 +90,12 @@ class Function:
         named = getattr(self.func, "func", self.func)  # A partial has no name.
         return str(getattr(named, "__name__", type(named).__name__))
 
-    def try_on_sample(self, adapter: Any, sample: trial.Sample) -> trial.Trial:
-        """Calls `adapter`, which holds this function, on random arguments in a fresh process."""
-        arguments = self._pickled(adapter, None).text, sample.random_block()
+    def try_on(
+        self, adapter: Adapter, sample: Sample, task: Callable[..., Outcome] = stand_ins.once
+    ) -> Trial:
+        """Has `task` call `adapter`, which holds this function, on `sample` in a fresh process."""
+        pickled = self._pickled(functools.partial(task, adapter, sample), None)
+        arguments = pickled.text, *edits.compared(pickled)
         try:
             report = trial.in_new_process("try_on", arguments, self.timeout_s, INHERITED_VARIABLES)
         except subprocess.TimeoutExpired:
@@ -69,46 +104,39 @@ class Function:
             lines = [line for line in error.stderr.splitlines() if not line.startswith("Extension")]
             problem = "\n  ".join([f"ended with status {error.returncode}", *lines[-_SHOWN_LINES:]])
         else:
-            tried = trial.Trial(*report)
-            kind, _, reason = tried.error.partition(": ")
+            tried = Trial(adapter, sample, report[0] and Outcome(*report[0]), *report[1:])
+            kind, _, reason = tried.error.partition("\n")[0].partition(": ")
             if kind == UnsentVariableError.__name__:
                 raise RequestRefused(f"the function {self.name} cannot run on the nodes: {reason}")
             return tried
-        raise RequestRefused(
-            f"a trial of the function {self.name} on a random sample {problem}\n"
-            "  A trial may fail if you give gridshift.function(func, memory=SIZE, dtype=TYPE)."
-        )
-
-    def is_repeatable(self, adapter: Any, sample: trial.Sample) -> bool:
-        """Whether `adapter` gives the same results twice, in a fresh process."""
-        arguments = self._pickled(adapter, None).text, sample.random_block()
-        with contextlib.suppress(subprocess.SubprocessError):
-            timeout_s = 2 * self.timeout_s
-            task = "is_repeatable", arguments, timeout_s, INHERITED_VARIABLES
-            return bool(trial.in_new_process(*task))
-        return True
+        raise RequestRefused(f"a trial of the function {self.name} on stand-in values {problem}")
 
     def code(
-        self, adapter: Any, labels: Mapping[str, np.ndarray], tried: trial.Trial | None
+        self, adapter: Adapter, labels: Mapping[str, np.ndarray], tried: Trial | Sample
     ) -> dict[str, Any]:
-        """The plan's `code` for `adapter`. It must have been `tried`, or have its memory given.
+        """The plan's `code` for `adapter`. Exceptions name the `labels` of their block.
 
-        Exceptions name the `labels` of their block.
+        If it has not been `tried`, this is the sample on which it is tried if there is a need.
         """
+        located = functools.partial(adapters.located, adapter=adapter, labels=labels)
+        if isinstance(tried, Sample):
+            is_needed = self.memory_bytes is None or self._pickled(located, ()).undeclared_packages
+            tried = self.try_on(adapter, tried) if is_needed else Trial(adapter, tried, None)
         memory_bytes, bytes_per_element = self.memory_bytes, 0
         if memory_bytes is None:
-            assert tried is not None
             memory_bytes = tried.memory_bytes * 5 // 4 + _SPARE_BYTES
             bytes_per_element = _BYTES_PER_ELEMENT
-        files = {*self.files, *(tried.files if tried else ())}
-        located = functools.partial(adapters.located, adapter=adapter, labels=labels)
+        files = {*self.files, *tried.files}
         pickled = self._pickled(located, files)
-        self._check_packages_are_unedited(pickled)
-        self._held.extend((own, bool(tried and tried.draws)) for own in pickled.generators)
+        fingerprint = "" if self.version is None else self._identity(adapter, pickled, files)
+        self._check_packages_are_unedited(pickled, tried)
+        if named := [name for name, is_named in pickled.undeclared_packages.items() if is_named]:
+            self._check_is_the_same_here(named, tried)
+        self._held.extend((own, tried.draws) for own in pickled.generators)
         return {
             "name": self.name,
             "version": self.version,
-            "fingerprint": "" if self.version is None else self._identity(adapter, pickled, files),
+            "fingerprint": fingerprint,
             "pickle": pickled.text,
             "python": sys.executable,
             "memory_bytes": memory_bytes,
@@ -140,26 +168,38 @@ class Function:
         allowed = None
         if files is not None:
             allowed = {"listed": frozenset(files), "reads_elsewhere": self.reads_elsewhere}
-        pickled = pickling.dumps(
-            adapter, self.name, self._setup, self.environment, notes_files, allowed
+        return pickling.dumps(
+            adapter, self.name, self.setup, self.environment, notes_files, allowed
         )
-        if pickled.unfamiliar_packages and self.setup is ...:
-            raise RequestRefused(
-                f"the function {self.name} uses {' and '.join(pickled.unfamiliar_packages)}, which "
-                "the nodes import anew, without any setting that you have made here\n  Make your "
-                "settings in gridshift.function(func, setup=FUNCTION). If there are none, pass "
-                "setup=None."
-            )
-        return pickled
 
-    def _check_packages_are_unedited(self, pickled: pickling.Pickled) -> None:
-        if names := edits.edited_places(pickled):
+    def _check_packages_are_unedited(self, pickled: pickling.Pickled, tried: Trial) -> None:
+        if names := edits.edited_places(pickled, tried.texts):
             raise RequestRefused(
                 f"the function {self.name} may give other numbers in a new process than in this "
                 f"one, and so on the nodes\n  There {', '.join(names[:_SHOWN_GLOBALS])} has another"
-                " value.\n  Make your settings in gridshift.function(func, setup=FUNCTION). If you"
-                " have edited a package by mistake, start Python again."
+                f" value.\n  {_SETUP_ADVICE} If you have edited a package by mistake, start Python"
+                " again."
             )
+
+    def _check_is_the_same_here(self, packages: Collection[str], tried: Trial) -> None:
+        """Repeats the trial in this process, since `packages` may keep a setting anywhere."""
+        if (outcome := tried.outcome) is None:
+            problem = "fails on stand-in values, so it is unknown whether it needs any"
+        else:
+            problem, block = "gives other numbers there", tried.sample.block
+            with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
+                if tried.draws:
+                    return
+                here = tried.adapter(*block(outcome.kind))
+                if stand_ins.are_close(here, outcome.results, _SETTING_TOLERANCE):
+                    return
+                if not stand_ins.are_close(here, tried.adapter(*block(outcome.kind)), 0):
+                    return  # It is random.
+        raise RequestRefused(
+            f"the function {self.name} uses {' and '.join(packages)}, which the nodes import anew "
+            f"without the settings that you have made here, and it {problem}\n  {_SETUP_ADVICE} "
+            "If there are none, pass setup=None."
+        )
 
 
 def function(
@@ -175,7 +215,7 @@ def function(
     dtype: DTypeLike | None = None,
     per_cell: bool | None = None,
 ) -> Function:
-    """`func` with options of its own, for `reduce`, `apply_ufunc` and `map_blocks`.
+    """`func` with options of its own, for `apply`, `reduce`, `apply_ufunc` and `map_blocks`.
 
     Parameters
     ----------
@@ -184,8 +224,8 @@ def function(
         resumes, or takes a finished result for current, only with the same version, code,
         arguments, packages and files, and never without a version.
     setup
-        Called without arguments in each process that will run `func`, to make settings there. A
-        function that uses a less common package needs it. None says that there are no settings.
+        Called without arguments in each process that will run `func`, to make settings there.
+        None says that less common packages need none, which is then not checked.
     environment
         The names of the environment variables to send, or a dict of their values, in which None
         leaves one unset. They are stored with the job, so send no secret.

@@ -7,13 +7,11 @@ node it must read no others. This module is pickled by value, so it imports noth
 from __future__ import annotations
 
 import contextlib
-import fcntl
 import functools
 import glob
 import inspect
 import linecache
 import os
-import posix
 import sys
 import threading
 import traceback
@@ -70,6 +68,9 @@ class OpenedFiles:
     """
 
     def __init__(self, unfamiliar_packages: Collection[str]) -> None:
+        import fcntl  # Windows lacks it, and runs no function.
+
+        self._fcntl = fcntl
         self.unwatched: str | None = None
         """What the process has done whose reads cannot be seen."""
         self._unreported, self._ignored = set[str](), set[str]()
@@ -112,7 +113,7 @@ class OpenedFiles:
                 self._note_tested(path, name, sys._getframe(1))
             return original(path, *arguments, **options)
 
-        for module in (os, posix):
+        for module in (os, sys.modules[os.name]):
             setattr(module, name, watched)
         abilities = os.supports_dir_fd, os.supports_fd, os.supports_follow_symlinks
         for functions in (*abilities, os.supports_effective_ids):
@@ -216,7 +217,7 @@ class OpenedFiles:
             margin = _NEARBY_DESCRIPTORS if left > _MAX_WATCHED_CALLS else 0
             for descriptor in range(max(0, min(first, free) - margin), free + margin):
                 with contextlib.suppress(OSError):
-                    is_writable = fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE
+                    is_writable = self._fcntl.fcntl(descriptor, self._fcntl.F_GETFL) & os.O_ACCMODE
                     path = os.readlink(f"/proc/self/fd/{descriptor}")
                     if not is_writable:
                         self._unreported.add(path)

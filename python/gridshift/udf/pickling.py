@@ -16,9 +16,9 @@ import pickle
 import random
 import sys
 import zlib
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from pathlib import Path
-from types import CodeType, ModuleType
+from types import CodeType, EllipsisType, ModuleType
 from typing import Any, NamedTuple
 
 import cloudpickle
@@ -26,7 +26,16 @@ import numpy as np
 import xarray as xr
 
 from gridshift.errors import RequestRefused
-from gridshift.udf import adapters, generators, opened_files, packages, preparation
+from gridshift.udf import (
+    adapters,
+    blocks,
+    generators,
+    opened_files,
+    packages,
+    preparation,
+    quantities,
+    stand_ins,
+)
 
 _MAX_PICKLE_CHARS = 900_000
 """The engine reads plans of up to 1 MiB."""
@@ -37,14 +46,24 @@ _MODULE_NAMES = ("__package__", "__file__")
 """What a function needs of its module, even if the module itself is not sent."""
 _IMPORT_STATE = ("__builtins__", "__loader__", "__spec__")
 _CACHED_FUNCTION = type(functools.cache(len))
-_SENT_MODULES = (adapters, generators, opened_files, packages, preparation)
+_SENT_MODULES = (
+    adapters,
+    blocks,
+    generators,
+    opened_files,
+    packages,
+    preparation,
+    quantities,
+    stand_ins,
+)
 """The parts of Gridshift that run in the nodes' children, which need not have it installed."""
 
 
 class Pickled(NamedTuple):
     text: str
-    unfamiliar_packages: list[str]
-    """The packages that it names, and whose settings are not sent."""
+    undeclared_packages: dict[str, bool]
+    """The less common packages that it needs, unless the user has declared their settings. Each
+    says whether the function names it itself."""
     packages_with_constants: list[str]
     """The common packages whose public globals must be the same on the nodes."""
     required_packages: set[str]
@@ -56,7 +75,7 @@ class Pickled(NamedTuple):
 def dumps(
     adapter: Any,
     name: str,
-    setup: Callable[[], object] | None,
+    setup: Callable[[], object] | EllipsisType | None,
     environment: Mapping[str, str | None] | None,
     notes_files: bool,
     allowed_reads: Mapping[str, Any] | None,
@@ -91,18 +110,26 @@ def _dumps(
     allowed_reads: Mapping[str, Any] | None,
     loads_arrays: bool,
 ) -> Pickled:
+    is_declared, setup = setup is not ..., None if setup is ... else setup
     # A first pass finds the packages, which decide what comes before and after the adapter.
     first = _Pickler(io.BytesIO(), loads_arrays=False).dump_by_value((adapter, setup))
+    if accessors := _accessors_among(first.names):
+        first = _Pickler(io.BytesIO(), loads_arrays=False).dump_by_value(
+            (adapter, setup, accessors)
+        )
     imported, held = first.imported, generators.holders_of_state(first.generators)
     repeats = [(own, count) for own in held if (count := generators.earlier_calls(own))]
     versions = {name: version for name in sorted(imported) if (version := packages.version(name))}
     required, unfamiliar = packages.with_required(imported), packages.unfamiliar(imported)
+    undeclared = {} if is_declared else {name: name in imported for name in unfamiliar}
+    # What an import keeps of a variable shows when undeclared packages are compared.
+    at_import = [name for name in unfamiliar if undeclared.get(name, True)]
     # Only the names of the user's other variables are sent.
     unsent = {*os.environ} - {*preparation.INHERITED_VARIABLES.split(), *(environment or ())}
     unsent |= {preparation.EVERY_VARIABLE} if environment is None else set()
     settings = preparation.options_of(required), preparation.filters_of(required), setup
     # Both watches begin before the adapter is unpickled, since that imports its packages.
-    variables = _Call(preparation.Watch, sorted(unsent), unfamiliar)
+    variables = _Call(preparation.Watch, sorted(unsent), unfamiliar, at_import)
     opened = _Call(opened_files.watch, unfamiliar) if notes_files else None
     if opened and allowed_reads is not None:
         guard = {"adapter": adapter, "opened": opened, **allowed_reads}
@@ -111,7 +138,7 @@ def _dumps(
         _Call(packages.check, versions),
         [_Call(*setting) for setting in preparation.standard_settings()],
         _Call(preparation.set_environment, environment or {}),
-        (variables, opened),
+        (variables, opened, _Call(preparation.add_accessors, accessors)),
         _Call(preparation.prepared, adapter, *settings, variables),
         *(_Call(generators.advance, *repeat) for repeat in repeats),
     )
@@ -121,7 +148,17 @@ def _dumps(
     loaded = (name for name in packages.WITH_CONSTANTS if name in sys.modules)
     with_constants = [name for name in loaded if name.partition(".")[0] in imported]
     text = base64.b64encode(zlib.compress(outer)).decode()
-    return Pickled(text, sorted(imported.intersection(unfamiliar)), with_constants, required, held)
+    return Pickled(text, undeclared, with_constants, required, held)
+
+
+def _accessors_among(names: Collection[str]) -> list[tuple[type, str, Any]]:
+    """xarray's accessors with these `names`. Code that says `x.cf` need not name cf_xarray."""
+    return [
+        (holder, name, member)
+        for holder in (xr.DataArray, xr.Dataset)
+        for name, member in vars(holder).items()
+        if name in names and type(member).__module__ == xr.register_dataset_accessor.__module__
+    ]
 
 
 class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
@@ -133,6 +170,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         """The packages that the nodes import by name, apart from the standard library."""
         self.source_lines: dict[str, dict[int, str]] = {}
         """The lines of the user's code that is pickled by value, by file and number."""
+        self.names: set[str] = set()
+        """The globals and attributes that the user's code names."""
         self.generators: list[Any] = []
         self._loads_arrays = loads_arrays
         self._registrations = contextlib.ExitStack()
@@ -209,6 +248,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def _note_code(self, code: CodeType) -> None:
         """Keeps the lines of `code` for tracebacks, and notes what it imports when it runs."""
         if all(code.co_filename != module.__file__ for module in _SENT_MODULES):
+            self.names.update(code.co_names)
             for _, _, number in code.co_lines():
                 if number and (line := linecache.getline(code.co_filename, number)):
                     self.source_lines.setdefault(code.co_filename, {})[number] = line

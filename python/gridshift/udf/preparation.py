@@ -32,8 +32,13 @@ _OPTIONS = {
     "pandas._config.config": ("_global_config", None),
     "xarray.core.options": ("OPTIONS", None),
     "xclim.core.options": ("OPTIONS", None),
+    "xsdba.options": ("OPTIONS", None),
+    "cf_xarray.options": ("OPTIONS", None),
+    "flox.options": ("OPTIONS", None),
 }
 """By module, the function that returns its options and the one that sets them, or their dict."""
+_OF_CONNECTIONS = ("_CA_BUNDLE", "_CERT_DIR", "_CERT_FILE", "_PROXY")
+"""The endings of variables that say only how to connect."""
 _DISPLAY_OPTIONS = ("cmap", "display", "plotting", "styler")
 
 
@@ -107,6 +112,13 @@ def set_environment(variables: Mapping[str, str | None]) -> None:
     time.tzset()
 
 
+def add_accessors(accessors: Sequence[tuple[type, str, Any]]) -> None:
+    """Gives xarray's classes those accessors that importing their packages has not."""
+    for holder, name, accessor in accessors:
+        if name not in vars(holder):
+            setattr(holder, name, accessor)
+
+
 def prepared(
     adapter: Callable[..., Any],
     options: Mapping[str, Mapping[str, Any]],
@@ -128,11 +140,16 @@ def prepared(
 
 
 class Watch:
-    """Notes which `unsent` variables the user's own code, or one of `packages`, looks for."""
+    """Notes which `unsent` variables the user's own code, or one of `packages`, looks for.
 
-    def __init__(self, unsent: Collection[str], packages: Collection[str]) -> None:
+    While modules are imported, only the packages `at_import` count.
+    """
+
+    def __init__(
+        self, unsent: Collection[str], packages: Collection[str], at_import: Collection[str]
+    ) -> None:
         self.missed: set[str] = set()
-        self._unsent, self._packages = unsent, packages
+        self._unsent, self._packages, self._at_import = unsent, packages, at_import
         note = self._note
 
         class WatchedEnviron(os._Environ):  # type: ignore[type-arg]
@@ -158,7 +175,8 @@ class Watch:
         tops = (caller.partition(".")[0] for caller in own)
         reader = next((top for top in tops if top not in passed_over), "__main__")
         if own != callers:  # Imports of the common packages read many that change no number.
-            is_missed = reader in self._packages and name != EVERY_VARIABLE
+            is_missed = reader in self._at_import and name != EVERY_VARIABLE
+            is_missed &= not name.upper().endswith(_OF_CONNECTIONS)
         else:  # A module that was pickled by value is not in `sys.modules`.
             is_missed = reader in ("__main__", *self._packages) or reader not in sys.modules
         if is_missed:

@@ -8,72 +8,39 @@ from __future__ import annotations
 
 import base64
 import contextlib
-import fcntl
 import functools
 import importlib
 import inspect
 import io
-import math
 import os
 import pickle
 import re
-import resource
 import signal
 import subprocess
 import sys
 import time
+import traceback
 import zlib
 from collections.abc import Collection, Mapping, Sequence
+from contextvars import ContextVar
 from pathlib import Path
 from tempfile import TemporaryFile
 from types import FunctionType
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 
-_MAX_SAMPLE_ELEMENTS = 1 << 22
 _MAX_MEMORY_BYTES = 8 << 30
 _ONE_THREAD = {
     f"{name}_NUM_THREADS": "1" for name in ("MKL", "NUMBA", "NUMEXPR", "OMP", "OPENBLAS")
 }
 _POLL_INTERVAL_S = 0.002
+_SHOWN_FRAMES = 4
 _MAX_STATE_DEPTH = 4
 _MAX_STATE_ITEMS = 1000
 
-Block = tuple[Sequence[np.ndarray], Mapping[str, slice]]
-"""The arguments and the region with which an adapter is called."""
 Place = tuple[str, ...]
 """A module, one of its globals, and perhaps an attribute of that."""
-
-
-class Sample(NamedTuple):
-    """The type of each argument, and the length of each dimension."""
-
-    dtypes: Sequence[str]
-    sizes: Mapping[str, int]
-
-    def random_block(self) -> Block:
-        """The first block, with values from 1 to 100."""
-        sizes, random = dict(self.sizes), np.random.default_rng(0)
-        while math.prod(sizes.values()) > _MAX_SAMPLE_ELEMENTS:
-            sizes[max(sizes, key=sizes.__getitem__)] //= 2
-        shape = list(sizes.values())
-        arguments = [random.uniform(1, 100, shape).astype(dtype) for dtype in self.dtypes]
-        return arguments, {dim: slice(0, size) for dim, size in sizes.items()}
-
-
-class Trial(NamedTuple):
-    memory_bytes: int
-    """The peak of the process's private memory."""
-    results: list[tuple[str, list[int]]] | None
-    """The type and the shape of each result. None if the function raised an exception."""
-    error: str
-    stated: list[dict[str, str]]
-    """For each result, the attributes that the function has given it, such as `units`."""
-    files: list[str]
-    """The files and listings that it has read, apart from installed ones, if it has a version."""
-    draws: bool
-    """Whether it has changed the state of a random generator that came with it."""
 
 
 def in_new_process(
@@ -81,7 +48,7 @@ def in_new_process(
     arguments: Sequence[Any],
     timeout_s: float,
     inherited: str,
-    hash_seed: int = 1,
+    hash_seed: int = 0,
 ) -> Any:
     """Runs this file's function `task` with only the `inherited` variables of the environment.
 
@@ -126,34 +93,30 @@ def _wait(process: subprocess.Popen[bytes], timeout_s: float) -> None:
             time.sleep(_POLL_INTERVAL_S)
 
 
-def try_on(pickled: str, block: Block) -> tuple[Any, ...]:
-    """The fields of a `Trial`."""
+def try_on(
+    pickled: str, places: Collection[Place], packages: Mapping[str, bool]
+) -> tuple[Any, ...]:
+    """Calls what is `pickled`. Returns the fields of a `function.Trial`, from `outcome` on."""
     unpickler = _unpickler(pickled)
-    adapter, results, error, stated = unpickler.load(), None, "", []
+    task, outcome, error = unpickler.load(), None, ""
     generators = [own for own in unpickler.memo.copy().values() if _holds_random_state(own)]
     del unpickler
     states = pickle.dumps(generators)
     try:
-        returned = adapter(*block)
-        results = [(result.dtype.name, list(result.shape)) for result in returned]
-        stated = [getattr(result, "stated", {}) for result in returned]
+        outcome = tuple(task())
     except Exception as raised:
-        error = f"{type(raised).__name__}: {raised}"
+        frames = traceback.extract_tb(raised.__traceback__)
+        own = [frame for frame in frames if Path(frame.filename).parent != Path(__file__).parent]
+        lines = [
+            f"{type(raised).__name__}: {raised}\n",
+            *traceback.format_list(own[:_SHOWN_FRAMES]),
+        ]
+        error = "".join(lines).rstrip()
     sys.settrace(None)
     memory_bytes = _peak_memory_bytes()
     opened = vars(sys).get("gridshift_opened_files")  # See `opened_files.watch`.
-    draws = pickle.dumps(generators) != states
-    return memory_bytes, results, error, stated, opened.take_read() if opened else [], draws
-
-
-def is_repeatable(pickled: str, block: Block) -> bool:
-    """False if two calls in a row give other results."""
-    adapter = _unpickler(pickled).load()
-    try:
-        first, second = ([np.asarray(own).tobytes() for own in adapter(*block)] for _ in range(2))
-    except Exception:  # It may need other values. A job then reports any error.
-        return True
-    return first == second
+    draws, files = pickle.dumps(generators) != states, opened.take_read() if opened else []
+    return outcome, error, memory_bytes, files, draws, texts_at(places, packages)
 
 
 def _holds_random_state(value: Any) -> bool:
@@ -166,8 +129,8 @@ def _holds_random_state(value: Any) -> bool:
 
 
 def observe(
-    pickled: str, places: Collection[Place], packages: Collection[str]
-) -> tuple[dict[str, str], dict[str, str]]:
+    pickled: str, places: Collection[Place], packages: Mapping[str, bool]
+) -> tuple[dict[Place, str], dict[Place, str]]:
     """The `texts_at` these places, before and after the process is prepared for a function."""
     fresh = texts_at(places, packages)
     _unpickler(pickled).load()
@@ -179,10 +142,11 @@ def _unpickler(pickled: str) -> Any:
     return pickle.Unpickler(io.BytesIO(inner))
 
 
-def texts_at(places: Collection[Place], packages: Collection[str]) -> dict[str, str]:
+def texts_at(places: Collection[Place], packages: Mapping[str, bool]) -> dict[Place, str]:
     """The text of what is at each place, and of each public global of `packages`.
 
-    It imports the modules of the places, as the function itself may.
+    Each of those says whether its private globals count too. The modules of the places are
+    imported, as the function itself may import them.
     """
     texts = {}
     for module, *names in places:
@@ -191,20 +155,28 @@ def texts_at(places: Collection[Place], packages: Collection[str]) -> dict[str, 
             value = getattr(value, "__func__", value)
             code = value.__code__.co_qualname if type(value) is FunctionType else None
             text = _text(value, "", 0) or code or getattr(value, "__name__", type(value).__name__)
-            texts[".".join([module, *names])] = text
+            texts[module, *names] = text
     return texts | _globals_of(packages)
 
 
-def _globals_of(packages: Collection[str]) -> dict[str, str]:
-    prefixes = tuple(f"{package}." for package in packages)
-    modules = [item for item in list(sys.modules.items()) if f"{item[0]}.".startswith(prefixes)]
-    return {
-        f"{module_name}.{name}": text
-        for module_name, module in modules
-        for name, value in list(getattr(module, "__dict__", {}).items())
-        if not name.startswith("_")
-        if (text := _text(value, module_name.split(".")[0], _MAX_STATE_DEPTH))
-    }
+def _globals_of(packages: Mapping[str, bool]) -> dict[Place, str]:
+    texts: dict[Place, str] = {}
+    for module_name, module in list(sys.modules.items()):
+        for package in (name for name in packages if f"{module_name}.".startswith(f"{name}.")):
+            for name, value in list(getattr(module, "__dict__", {}).items()):
+                if not name.startswith("_"):
+                    texts[module_name, name] = _text(value, package.split(".")[0], _MAX_STATE_DEPTH)
+                elif packages[package] and not _is_special_name(name):
+                    texts |= _private_texts((module_name, name), value)
+    return {place: text for place, text in texts.items() if text}
+
+
+def _private_texts(place: Place, value: Any) -> dict[Place, str]:
+    """A private dict may be a cache, so each key has a place of its own, and new ones count not."""
+    if type(value) is dict and len(value) <= _MAX_STATE_ITEMS:
+        named = ((key, own) for key, own in list(value.items()) if type(key) is str)
+        return {(*place, key): _text(own, "", 0) for key, own in named}
+    return {place: _text(value, "", 0)}
 
 
 def _is_special_name(key: Any) -> bool:
@@ -213,6 +185,8 @@ def _is_special_name(key: Any) -> bool:
 
 def _text(value: Any, package: str, depth: int) -> str:
     """The plain data in `value`, and in the objects that `package` defines. Empty if none."""
+    with contextlib.suppress(LookupError):
+        value = value.get() if type(value) is ContextVar else value
     kind = type(value)
     if value is None or kind in (bool, float, complex, str, bytes) or issubclass(kind, np.generic):
         return ascii(value)
@@ -248,6 +222,8 @@ def _peak_memory_bytes() -> int:
     try:
         status = Path("/proc/self/status").read_text()
     except OSError:  # macOS has no /proc. Its peak of resident memory, in bytes, is the best guess.
+        import resource
+
         return resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
     kib = {name: int(size) for name, size in re.findall(r"^Vm(\w+):\s*(\d+)", status, re.MULTILINE)}
     # The kernel keeps the peak of all mappings only. Those of libraries do not count, and stay.
@@ -255,6 +231,9 @@ def _peak_memory_bytes() -> int:
 
 
 def _main() -> None:
+    import fcntl
+    import resource
+
     with contextlib.suppress(ValueError):  # The limit is lower already.
         resource.setrlimit(resource.RLIMIT_DATA, (_MAX_MEMORY_BYTES, _MAX_MEMORY_BYTES))
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
