@@ -240,7 +240,7 @@ FUZZ_TARGETS := $(addprefix formats/zarr::read::chunks::fuzz::,blosc block_table
 	$(addprefix shuffle/wire::fuzz::,frames acknowledgements spill control_messages) \
 	$(addprefix shuffle/checkpoint::fuzz::,indexes pieces) \
 	$(addprefix reduce/exchange::fuzz::,compressed_blocks blocks) \
-	$(addprefix cluster/protocol::fuzz::,requests options control_messages manifests)
+	$(addprefix cluster/protocol::fuzz::,requests options control_messages manifests) cluster/https::fuzz::calls
 fuzz: .tools/bin/cargo-bolero clang
 	for target in $(FUZZ_TARGETS); do \
 		name=$$(echo $$target | tr -s /: -); \

@@ -80,13 +80,14 @@ def test_the_page_follows_jobs_nodes_and_faults(new_cluster, tab, tmp_path):
     expect(tab.locator("#summary")).to_contain_text("2 nodes")
 
 
-def test_any_node_redirects_to_the_page_even_after_the_coordinator_is_lost(new_cluster, tab):
+def test_any_node_serves_the_page_even_after_the_coordinator_is_lost(new_cluster, tab):
     cluster = new_cluster(3)
     status = cluster.status()
     page = urlsplit(status["page"])
     tab.goto(page._replace(netloc=others(status)[0]["address"]).geturl())
     expect(tab.locator("#summary")).to_contain_text("3 nodes")
-    assert tab.url == status["page"]
+    tab.goto(status["page"])
+    expect(tab.locator("#summary")).to_contain_text("3 nodes")
 
     os.kill(next(node for node in status["nodes"] if node not in others(status))["pid"], 9)
     link = tab.locator("#notice a").first

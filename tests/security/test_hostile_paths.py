@@ -136,6 +136,9 @@ MAY_ACCESS_DIRECTLY = {
     "cluster/src/auth/files.rs",
     "cluster/src/auth/identity.rs",
     "cluster/src/node/options.rs",
+    # The files that the operator names for HTTPS, and the list of sockets in /proc.
+    "cluster/src/auth/https_certificate.rs",
+    "cluster/src/https/port.rs",
     "formats/src/files/index_cache.rs",
     # In the planner's subprocess. What it finds is checked against the grants, and is not shown.
     "formats/src/virtual_zarr/targets.rs",

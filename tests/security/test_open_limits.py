@@ -278,9 +278,8 @@ def test_a_result_from_the_operators_checkpoints_in_a_bucket_is_not_cached(
     assert chunks_read("cached") == 0
 
 
-@pytest.mark.parametrize("is_open", [False, True])
-def test_another_machine_gets_no_page_that_would_send_its_key(new_cluster, is_open):
-    page = urlsplit(new_cluster(1, *["--open-page"] * is_open).status()["page"])
+def test_another_machine_gets_no_page_that_would_send_its_key(new_cluster):
+    page = urlsplit(new_cluster(1).status()["page"])
 
     def status_of(path: str) -> int:
         elsewhere = HTTPConnection(page.netloc, source_address=("127.0.0.2", 0))
@@ -288,7 +287,7 @@ def test_another_machine_gets_no_page_that_would_send_its_key(new_cluster, is_op
             elsewhere.request("GET", path, headers={"Authorization": f"Bearer {page.fragment}"})
             return elsewhere.getresponse().status
 
-    assert {status_of(path) for path in ("/", "/page.js", "/status")} == {200 if is_open else 403}
+    assert {status_of(path) for path in ("/", "/page.js", "/status")} == {403}
     assert status_of("/metrics") == 200
     assert ask(page.geturl(), "/status")
 

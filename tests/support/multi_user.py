@@ -3,6 +3,7 @@
 from pathlib import Path
 
 from support import Cluster, Outcome, gridshift
+from support.clients.https import Api
 from support.clients.wire import Channel
 from support.data.archives import weather, write
 
@@ -36,6 +37,12 @@ class MultiUserCluster:
     def coordinator(self) -> dict:
         status = self.cluster.status()
         return next(node for node in status["nodes"] if node["id"] == status["coordinator"])
+
+    def https(self) -> str:
+        return self.cluster.status()["https"]["url"]
+
+    def api(self, user: str) -> Api:
+        return Api(self.https(), self.tokens[user])
 
     def channel(self, user: str) -> Channel:
         return Channel(self.coordinator()["address"], self.tokens[user])

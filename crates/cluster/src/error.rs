@@ -185,10 +185,12 @@ pub enum Error {
     UnexpectedResponse,
 
     /// The node's port cannot be opened.
-    #[error("cannot listen on {address}: {cause}\n  Choose another address with --listen.")]
+    #[error("cannot listen on {address}: {cause}\n  Choose another address with {option}.")]
     Listen {
         /// The address that was asked for.
         address: SocketAddr,
+        /// The option that names the address.
+        option: &'static str,
         /// The operating system's error.
         cause: io::Error,
     },
@@ -205,6 +207,12 @@ pub enum Error {
 
 impl From<gridshift_storage::Error> for Error {
     fn from(error: gridshift_storage::Error) -> Self {
+        gridshift_formats::Error::from(error).into()
+    }
+}
+
+impl From<gridshift_grid::InvalidRequest> for Error {
+    fn from(error: gridshift_grid::InvalidRequest) -> Self {
         gridshift_formats::Error::from(error).into()
     }
 }

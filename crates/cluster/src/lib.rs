@@ -19,6 +19,8 @@
 //! | `protocol` | The messages between those, and all format versions | |
 //! | `meta_store` | The records in CLUSTER | |
 //! | `transport`, `auth` | TLS, gRPC, tokens and the access policy | comms |
+//! | `https` | The API for clients that have only an address and a token | Dask Gateway, Spark Connect |
+//! | `reports` | What `describe`, `plan` and the like answer, on the command line and over HTTPS | |
 //! | `dashboard` | The status page and the metrics | dashboard, web UI |
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods))]
@@ -29,14 +31,16 @@ mod coordinator;
 mod dashboard;
 mod election;
 mod error;
+mod https;
 mod meta_store;
 mod node;
 mod protocol;
+pub mod reports;
 mod subprocess;
 mod transport;
 
 pub use auth::{CallToken, Permitted, Policy, Token, Tokens};
-pub use client::{Client, ClusterEstimate, StatisticsUse, Submitted};
+pub use client::{Client, Submitted};
 pub use coordinator::jobs::{Estimate, StaleSubShuffle, Staleness, estimate, estimate_update};
 pub use error::Error;
 pub use gridshift_reuse::Declaration;
@@ -46,6 +50,7 @@ pub use gridshift_scheduler::{
     Caller, ClusterStatus, JobId, JobState, JobStatus, Limit, NodeInfo, NodeStatus, Precomputed,
     Queueing, Sharing, Submission, Wait,
 };
+pub use https::{HttpsOptions, SharedPort};
 pub use node::{Node, NodeOptions, OsHost, run_node};
 pub use subprocess::run_subprocess;
 pub use transport::{Listener, Service};

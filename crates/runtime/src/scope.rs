@@ -63,6 +63,11 @@ impl Scope {
         }
     }
 
+    /// The host, for a user that may outlive this handle.
+    pub fn shared_host(&self) -> Arc<dyn Host> {
+        self.host.clone()
+    }
+
     /// Whether the scope has ended, for blocking work that can stop early.
     pub fn has_ended(&self) -> bool {
         self.ended.is_cancelled()

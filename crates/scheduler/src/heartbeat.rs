@@ -23,6 +23,17 @@ pub struct NodeInfo {
     pub cores: u32,
     /// The id of the node's process on that machine.
     pub pid: u32,
+    /// Where the node serves the HTTPS API, if it does.
+    pub https: Option<HttpsEndpoint>,
+}
+
+/// How a client reaches the HTTPS API.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct HttpsEndpoint {
+    /// `https://HOST:PORT`
+    pub url: String,
+    /// The SHA-256 of the certificate, in hexadecimal digits.
+    pub fingerprint: String,
 }
 
 /// A node's periodic report to the coordinator.

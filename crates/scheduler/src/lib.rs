@@ -57,7 +57,8 @@ pub use faults::{FaultEntry, FaultLog};
 pub use forecast::{Forecast, ForecastRequest, Wait};
 pub use gang::{GangDemand, SizedSubShuffle, SizingRequest};
 pub use heartbeat::{
-    CoordinatorCommand, Heartbeat, HeartbeatResponse, Inherited, MAX_INLINE_ATTEMPT_BYTES, NodeInfo,
+    CoordinatorCommand, Heartbeat, HeartbeatResponse, HttpsEndpoint, Inherited,
+    MAX_INLINE_ATTEMPT_BYTES, NodeInfo,
 };
 pub use job::{
     CacheKeyRequest, CacheKeys, CommitTally, CommittedOutput, EndReason, FenceResult, Job,

@@ -181,6 +181,8 @@ pub struct NodeStatus {
     pub local_cache_used_bytes: u64,
     /// Whether the node takes no new work, and will leave once it has none.
     pub is_draining: bool,
+    /// Where the node serves the HTTPS API, if it does.
+    pub https: Option<crate::HttpsEndpoint>,
 }
 
 /// The cluster, as its coordinator sees it.
@@ -198,4 +200,6 @@ pub struct ClusterStatus {
     pub faults: Vec<String>,
     /// The address of the status page.
     pub page: Option<String>,
+    /// Where one of the nodes serves the HTTPS API, if any does.
+    pub https: Option<crate::HttpsEndpoint>,
 }

@@ -29,12 +29,10 @@ def main() -> int:
     parser.add_argument("--scheduler", required=True)
     parser.add_argument("--workers", type=int, default=1)
     parser.add_argument("--first-come-first-served", action="store_true")
-    parser.add_argument("--open-page", action="store_true")
     args, rest = parser.parse_known_args()
     names = (name.removeprefix("--") for name in rest[::2])
     node_options = dict(zip(names, rest[1::2], strict=True))
     node_options["first_come_first_served"] = args.first_come_first_served
-    node_options["open_page"] = args.open_page
     try:
         with connect(args.scheduler) as client:
             up(client, args.cluster, workers=args.workers, **node_options)

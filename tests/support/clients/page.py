@@ -9,7 +9,7 @@ from urllib.parse import urlsplit
 
 
 def get(address: str, path: str, key=None, method="GET") -> tuple[int, str]:
-    """One request to a node's `HOST:PORT`. A redirect is not followed."""
+    """One request to a node's `HOST:PORT`."""
     with contextlib.closing(http.client.HTTPConnection(address, timeout=60)) as connection:
         connection.request(method, path, headers={"Authorization": f"Bearer {key}"} if key else {})
         response = connection.getresponse()

@@ -16,13 +16,13 @@ use std::{
 use anyhow::Result;
 use bytesize::ByteSize;
 use clap::Args;
+use gridshift_cluster::reports::in_base64;
 use gridshift_grid::Region;
 use gridshift_in_memory::{Answer, AnswerArray, Budget, Declined, Question};
 use gridshift_runtime::send_descriptor;
 use gridshift_storage::Location;
 use serde_json::json;
 
-use super::schema::in_base64;
 use crate::{
     metadata_limit,
     options::{NodeArgs, RequestArgs},

@@ -3,7 +3,6 @@
 mod update_plan;
 
 use std::{
-    collections::BTreeMap,
     fs, io,
     num::NonZeroUsize,
     path::{Path, PathBuf},
@@ -11,16 +10,13 @@ use std::{
 
 use anyhow::Result;
 use clap::Args;
-use gridshift_cluster::{ClusterEstimate, Estimate, NodeOptions, Wait, estimate};
-use gridshift_formats::{Attributes, Catalog, CatalogQuery, open_catalog};
-use gridshift_grid::{AxisChunks, Labels, Variable, index::product};
-use gridshift_plan::{
-    LogicalPlan, is_scalar,
-    operator::{ExtraBytes, Irregularity},
+use gridshift_cluster::{
+    Estimate, Wait, estimate,
+    reports::{self, ClusterEstimate, DescribeOptions, DescribedVariable, PlanReport, Reporter},
 };
+use gridshift_plan::operator::{ExtraBytes, Irregularity};
 use gridshift_storage::{Location, OsStores};
 use serde::{Deserialize, Serialize, de::IgnoredAny};
-use serde_json::{Map, Value, json};
 
 use self::update_plan::UpdatePlan;
 use crate::{
@@ -69,27 +65,24 @@ impl PlanCommand {
         let options = self.node.resolve(nodes);
         let limited = self.nodes.is_some() || self.node != NodeArgs::default();
         let budgets = limited.then_some((nodes, &options));
-        let (mut estimate, on_cluster) = if let Some(cluster) = &self.cluster {
+        let report = if let Some(cluster) = &self.cluster {
             let client = self.client.connect_for_query(cluster).await?;
-            let (estimate, on_cluster) =
-                client.estimate(&self.source, &logical_plan, budgets).await?;
-            (estimate, Some(on_cluster))
+            client.estimate(&self.source, &logical_plan, budgets).await?
         } else {
-            (estimate(&OsStores, &self.source, &logical_plan, budgets).await?, None)
+            let estimate = estimate(&OsStores, &self.source, &logical_plan, budgets).await?;
+            PlanReport::new(&logical_plan, estimate)
         };
-        estimate.least_memory_bytes =
-            estimate.least_memory_bytes.max(NodeOptions::MIN_MEMORY_BYTES);
         if let Some(path) = &self.save {
             save_plan(path, &logical_plan.to_json_lines())
                 .map_err(|error| UsageError(format!("cannot write {}: {error}", path.display())))?;
         }
-        let explain = estimate.stages.to_string();
-        let (mut text, mut update) = (format!("{explain}\n{}", costs(&estimate, on_cluster)), None);
+        let costs = costs(&report.estimate, report.on_cluster);
+        let (mut text, mut update) = (format!("{}\n{costs}", report.explain), None);
         if let Some(dest) = &self.update {
             let planned = Box::pin(UpdatePlan::of(&self.source, &logical_plan, dest)).await?;
             text = format!("{text}\n{}", update.insert(planned).describe());
         }
-        output.answer(&PlanOutput { estimate, on_cluster, update, explain, logical_plan }, text);
+        output.answer(&PlanOutput { report, update }, text);
         Ok(ExitState::Done)
     }
 }
@@ -116,14 +109,9 @@ fn save_plan(path: &Path, json: &str) -> io::Result<()> {
 #[derive(Serialize)]
 struct PlanOutput {
     #[serde(flatten)]
-    estimate: Estimate,
-    #[serde(flatten)]
-    on_cluster: Option<ClusterEstimate>,
+    report: PlanReport,
     #[serde(skip_serializing_if = "Option::is_none")]
     update: Option<UpdatePlan>,
-    /// The stages, as they are printed without `--json`.
-    explain: String,
-    logical_plan: LogicalPlan,
 }
 
 fn describe_wait(wait: Wait) -> String {
@@ -201,102 +189,33 @@ impl DescribeCommand {
     }
 
     async fn describe(&self, output: Output) -> Result<ExitState> {
-        let catalog = self.open(&[]).await?;
-        let (mut variables, mut rows) = (Map::new(), Vec::new());
-        for name in catalog.schema().variables_in_order() {
-            let variable = &catalog.dataset().variables[name];
-            let (described, row) = describe(name, variable, catalog.variable_attributes(name));
-            variables.insert(name.clone(), described);
-            rows.push(row);
-        }
-        let mut dates = Map::new();
-        let labels = if self.no_dates { BTreeMap::new() } else { self.labels(&*catalog).await? };
-        let mut ranges = Vec::new();
-        for (dim, labels) in &labels {
-            if let (Labels::Times(times), 1..) = (labels, labels.count()) {
-                let (first, last) = (times.label(0), times.label(times.count() - 1));
-                ranges.push(format!("{dim}: {first} to {last}"));
-                let resolution_ns = times.resolution_nanos();
-                let range = json!({ "first": first, "last": last, "resolution_ns": resolution_ns });
-                dates.insert(dim.clone(), range);
-            }
-        }
-        let left_out = &catalog.schema().left_out;
-        let reasons = left_out.iter().map(|(name, why)| format!("{name} cannot be used: {why}"));
-        let of_variable = |(name, _): (&String, _)| catalog.array(name).warnings().to_vec();
-        let warnings: Vec<_> = catalog.schema().stored_variables().flat_map(of_variable).collect();
-        let notes = reasons.chain(warnings.iter().map(|warning| format!("warning: {warning}")));
-        let lines: Vec<_> =
-            [self.source.to_string(), table(rows)].into_iter().chain(ranges).chain(notes).collect();
-        output.answer(
-            &json!({
-                "variables": variables, "dates": dates, "left_out": left_out,
-                "faulty": left_out.keys().collect::<Vec<_>>(),
-                "text_dims": catalog.schema().text_dims, "warnings": warnings,
-                "omitted": catalog.dataset().omitted,
-            }),
-            lines.join("\n"),
-        );
+        let &Self { no_dates, extra_bytes, time_overlaps, .. } = self;
+        let options = DescribeOptions { no_dates, extra_bytes, time_overlaps };
+        let described = Reporter::unrestricted().describe(&self.source, options).await?;
+        let rows = described.variables.iter().map(|(name, variable)| row_of(name, variable));
+        let ranges = (described.dates.iter())
+            .map(|(dim, dates)| format!("{dim}: {} to {}", dates.first, dates.last));
+        let reasons =
+            described.left_out.iter().map(|(name, why)| format!("{name} cannot be used: {why}"));
+        let warnings = described.warnings.iter().map(|warning| format!("warning: {warning}"));
+        let head = [self.source.to_string(), table(rows)];
+        let lines: Vec<_> = head.into_iter().chain(ranges).chain(reasons).chain(warnings).collect();
+        output.answer(&described, lines.join("\n"));
         Ok(ExitState::Done)
-    }
-
-    /// The source's catalog, with the labels of the variables that have these `names`.
-    async fn open(&self, names: &[&str]) -> gridshift_formats::Result<Box<dyn Catalog>> {
-        let mut query = CatalogQuery::of_variables(names);
-        query.padded_sources.extend((self.extra_bytes == ExtraBytes::Padding).then_some(None));
-        query
-            .overlapping_sources
-            .extend((self.time_overlaps == Irregularity::Allow).then_some(None));
-        open_catalog(&OsStores, &self.source, &query).await
-    }
-
-    /// The labels of the variables in `outline`. If those disagree, only the first one's are read.
-    async fn labels(&self, outline: &dyn Catalog) -> Result<BTreeMap<String, Labels>> {
-        let names: Vec<_> = outline
-            .dataset()
-            .variables
-            .keys()
-            .map(String::as_str)
-            .filter(|name| !name.contains('/'))
-            .collect();
-        let catalog = match self.open(&names).await {
-            Err(error) if error.is_refusal() && names.len() > 1 => self.open(&names[..1]).await,
-            catalog => catalog,
-        };
-        Ok(catalog?.dataset().labels.clone())
     }
 }
 
-/// What `describe` says of a variable, as JSON and as a row. Its size is that of its decoded values.
-fn describe(name: &str, variable: &Variable, attributes: &Attributes) -> (Value, [String; 6]) {
-    let Variable { dims, shape, chunks, encoding, .. } = variable;
-    let rank = if is_scalar(variable) { 0 } else { dims.len() };
-    let (dims, shape) = (&dims[..rank], if rank == 0 { &[] } else { &shape[..] });
-    let (dtype, units) =
-        (encoding.dtype.to_string(), attributes.get("units").and_then(Value::as_str));
-    let chunks: Vec<_> = chunks.iter().take(rank).map(AxisChunks::longest).collect();
-    let bytes = product(shape.iter().copied()).saturating_mul(encoding.decoded.bytes() as u64);
+fn row_of(name: &str, variable: &DescribedVariable) -> [String; 6] {
+    let DescribedVariable { dims, shape, dtype, units, chunks, bytes, .. } = variable;
     let axes: Vec<_> = dims.iter().zip(shape).map(|(dim, len)| format!("{dim}: {len}")).collect();
-    let row = [
+    [
         name.into(),
         dtype.clone(),
         format!("({})", axes.join(", ")),
-        units.unwrap_or_default().into(),
+        units.clone().unwrap_or_default(),
         format!("chunks {chunks:?}"),
-        size(bytes).to_string(),
-    ];
-    let mut described = json!({
-        "dims": dims, "shape": shape, "dtype": dtype, "units": units, "chunks": chunks, "bytes": bytes,
-    });
-    if gridshift_formats::has_unpacked_range(encoding, attributes) {
-        described["has_unpacked_range"] = true.into();
-    }
-    for (key, label) in attributes {
-        if let Some(dim) = key.strip_prefix(gridshift_formats::OWN_LABEL) {
-            described["own_labels"][dim] = label.clone();
-        }
-    }
-    (described, row)
+        size(*bytes).to_string(),
+    ]
 }
 
 #[derive(Args)]
@@ -311,10 +230,7 @@ pub struct VerifyCommand {
 impl VerifyCommand {
     pub async fn execute(self, output: Output) -> Result<ExitState> {
         let dest = crate::commands::results::destination(&self.dest)?;
-        let mut report = dest.verify(!self.quick, gridshift_formats::metadata_format()).await?;
-        if let Some(repository) = gridshift_formats::Repository::of(&dest) {
-            repository.verify(&mut report, !self.quick).await?;
-        }
+        let report = reports::verify(&dest, self.quick).await?;
         output.answer(&report, &report);
         Ok(if report.is_complete() { ExitState::Done } else { ExitState::Failed })
     }

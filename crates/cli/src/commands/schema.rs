@@ -1,18 +1,12 @@
 //! `gridshift schema`: the metadata and coordinates that a request would write, without running it.
-//!
-//! The Python package opens them as a result without data. So a lazy array has the shape, the
-//! coordinates and the attributes that its result will have (journal 145).
 
-use std::{collections::BTreeMap, path::PathBuf};
+use std::path::PathBuf;
 
 use anyhow::Result;
-use base64::{Engine, prelude::BASE64_STANDARD};
 use clap::Args;
-use gridshift_formats::{
-    Catalog, CatalogQuery, InputRecord, ValuesRead, changed_inputs, label_digests, local_files,
-    open_catalog, preview, record_inputs,
-};
-use gridshift_plan::{LogicalPlan, PhysicalPlan, operator::Selector, recipes};
+use gridshift_cluster::reports::Reporter;
+use gridshift_formats::{InputRecord, ValuesRead, changed_inputs, record_inputs};
+use gridshift_plan::operator::Selector;
 use gridshift_storage::{Location, OsStores};
 use serde::Deserialize;
 use serde_json::json;
@@ -56,8 +50,9 @@ impl SchemaCommand {
         };
         let question = serde_json::from_slice(&std::fs::read(file)?)?;
         let request = self.request.into_plan(&self.source)?;
-        let (catalog, _) =
-            metadata_limit::within(&source, output, open(&self.source, &request)).await?;
+        let reporter = Reporter::unrestricted();
+        let opening = reporter.open_with_gaps(&self.source, &request);
+        let (catalog, _) = metadata_limit::within(&source, output, opening).await?;
         // A chunk may be larger than the limit on metadata.
         let reading = tokio::task::spawn_blocking(move || -> Result<_> {
             Ok(match question {
@@ -77,43 +72,15 @@ impl SchemaCommand {
 
     async fn answer(self, output: Output) -> Result<ExitState> {
         let request = self.request.into_plan(&self.source)?;
-        if self.files {
-            let mut files = local_files(&OsStores, &self.source).await?;
-            for other in request.other_sources() {
-                files.extend(local_files(&OsStores, &other.parse()?).await?);
-            }
-            output.answer(&json!({ "files": files }), files.join("\n"));
-            return Ok(ExitState::Done);
-        }
-        let (catalog, plan) = open(&self.source, &request).await?;
-        if self.recipes {
-            let found = recipes(&self.source.to_string(), catalog.dataset(), &request)?;
-            let answer = json!({ "recipes": found, "others": catalog.schema().other_attributes });
-            output.answer(&answer, Vec::from_iter(found).join("\n"));
-            return Ok(ExitState::Done);
-        }
-        // The digests come first, so that a coordinate which changes meanwhile fails its pin.
-        let digests = label_digests(&*catalog, &request).await?;
-        let objects = in_base64(preview(&*catalog, &plan).await?);
-        let schema = json!({ "objects": objects, "label_digests": digests });
-        output.answer(&schema, "the schema is printed only with --json");
+        let (reporter, source) = (Reporter::unrestricted(), &self.source);
+        let report = if self.files {
+            reporter.files(source, &request).await?
+        } else if self.recipes {
+            reporter.recipes(source, &request).await?
+        } else {
+            reporter.schema(source, &request).await?
+        };
+        output.answer(&report, "the schema is printed only with --json");
         Ok(ExitState::Done)
     }
-}
-
-async fn open(
-    source: &Location,
-    request: &LogicalPlan,
-) -> Result<(Box<dyn Catalog>, PhysicalPlan)> {
-    let mut query = CatalogQuery::from(request);
-    // Nothing is computed, and a later selection may yet avoid the gaps.
-    query.sources_with_gaps = query.other_sources.keys().cloned().map(Some).chain([None]).collect();
-    let catalog = open_catalog(&OsStores, source, &query).await?;
-    let plan = PhysicalPlan::new(catalog.dataset(), request)?;
-    Ok((catalog, plan))
-}
-
-/// The `objects` of a result by their keys, in a form that JSON can hold.
-pub fn in_base64(objects: Vec<(String, impl AsRef<[u8]>)>) -> BTreeMap<String, String> {
-    objects.into_iter().map(|(key, bytes)| (key, BASE64_STANDARD.encode(bytes))).collect()
 }

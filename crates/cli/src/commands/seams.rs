@@ -2,8 +2,7 @@
 
 use anyhow::Result;
 use clap::Args;
-use gridshift_plan::Seams;
-use serde_json::json;
+use gridshift_cluster::reports;
 
 use crate::output::{ExitState, Output};
 
@@ -16,8 +15,7 @@ pub struct FindGapsCommand {
 
 impl FindGapsCommand {
     pub fn execute(self, output: Output) -> Result<ExitState> {
-        let seams: Seams = serde_json::from_str(&self.plan_json)?;
-        let answer = json!({ "gaps": seams.gaps()? });
+        let answer = reports::gaps(&self.plan_json)?;
         output.answer(&answer, &answer);
         Ok(ExitState::Done)
     }

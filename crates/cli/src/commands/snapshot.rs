@@ -1,8 +1,8 @@
 //! `gridshift snapshot`: the documents of an Icechunk snapshot and the places of its chunks.
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::Args;
-use gridshift_formats::Repository;
+use gridshift_cluster::reports;
 use gridshift_storage::{Destination, Location};
 
 use crate::output::{ExitState, Output};
@@ -21,8 +21,8 @@ pub struct SnapshotCommand {
 impl SnapshotCommand {
     pub async fn execute(self, output: Output) -> Result<ExitState> {
         let dest = Destination::new(self.dest.open()?, self.dest);
-        let repository = Repository::of(&dest).context("DEST does not end in .icechunk")?;
-        let listing = repository.list(self.at.as_deref(), self.manifest.as_deref()).await?;
+        let listing =
+            reports::snapshot(&dest, self.at.as_deref(), self.manifest.as_deref()).await?;
         output.answer(&listing, "the snapshot is printed only with --json");
         Ok(ExitState::Done)
     }

@@ -60,8 +60,15 @@ fn overview(status: &ClusterStatus) -> String {
             status.faults.iter().map(|fault| indent_continuation(fault).replace('\n', "\n  "));
         sections.push(format!("recent faults\n  {}\n", faults.collect::<Vec<_>>().join("\n  ")));
     }
-    sections.extend(status.page.iter().map(|page| format!("status page: {page}")));
+    sections.extend(addresses(status));
     sections.join("\n")
+}
+
+/// The lines that say where the API and the status page are.
+pub fn addresses(status: &ClusterStatus) -> impl Iterator<Item = String> {
+    let api = status.https.iter();
+    let api = api.map(|https| format!("API: {}, fingerprint {}", https.url, https.fingerprint));
+    api.chain(status.page.iter().map(|page| format!("status page: {page}")))
 }
 
 fn node_table(nodes: &[NodeStatus]) -> String {

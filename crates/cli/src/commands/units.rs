@@ -1,8 +1,7 @@
 //! `gridshift spell-units`, by which the Python package compares the units of labels as the engine does.
 
 use clap::Args;
-use gridshift_formats::spelled_alike;
-use serde_json::json;
+use gridshift_cluster::reports;
 
 use crate::output::{ExitState, Output};
 
@@ -15,9 +14,8 @@ pub struct SpellUnitsCommand {
 
 impl SpellUnitsCommand {
     pub fn execute(self, output: Output) -> ExitState {
-        let spell = |units| spelled_alike(&[("units".into(), json!(units))].into_iter().collect());
-        let spelled: Vec<_> = self.units.into_iter().map(spell).collect();
-        output.answer(&json!({ "units": spelled }), format!("{spelled:?}"));
+        let answer = reports::spelled_units(&self.units);
+        output.answer(&answer, &answer);
         ExitState::Done
     }
 }

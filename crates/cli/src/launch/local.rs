@@ -11,7 +11,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, bail};
-use gridshift_cluster::{Client, ClusterStatus, NodeOptions};
+use gridshift_cluster::{Client, ClusterStatus, NodeOptions, SharedPort};
 use gridshift_storage::Location;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::time::{sleep, timeout};
@@ -35,7 +35,10 @@ const LOCAL_START_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Starts nodes that outlive this command. If one cannot start, none is left.
 pub async fn up(cluster: &Location, nodes: usize, options: &NodeArgs) -> Result<ClusterStatus> {
-    let options = options.resolve(nodes);
+    // The port is held until the nodes listen on it. So all of them have the same, even for port 0.
+    let port = options.https.map(SharedPort::bind).transpose()?;
+    let https = port.as_ref().map(|port| port.address);
+    let options = NodeArgs { https, ..options.clone() }.resolve(nodes);
     let mut processes = NodeProcesses::default();
     let logs = logs::folder(cluster)?;
     processes.start(cluster, nodes, &options, &logs, |command| {

@@ -31,6 +31,7 @@ pub use self::{
     watch::{DEFAULT_STOP_TIMEOUT, require_stopped, status_if_up, wait_until_stopped},
 };
 use crate::{
+    commands::status::addresses,
     options::{ClientArgs, NodeArgs},
     output::{ExitState, Output, UsageError, units::count},
 };
@@ -101,7 +102,7 @@ impl UpCommand {
             format!("gridshift run SOURCE DEST --cluster {cluster} ..."),
             format!("gridshift down {cluster}"),
         ];
-        lines.extend(status.page.iter().map(|page| format!("status page: {page}")));
+        lines.extend(addresses(&status));
         output.answer(&status, lines.join("\n  "));
         Ok(ExitState::Done)
     }

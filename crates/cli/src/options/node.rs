@@ -4,7 +4,7 @@ use std::{net::SocketAddr, num::NonZeroUsize, path::PathBuf, time::Duration};
 
 use bytesize::ByteSize;
 use clap::Args;
-use gridshift_cluster::{NodeOptions, Queueing, Sharing};
+use gridshift_cluster::{HttpsOptions, NodeOptions, Queueing, Sharing};
 use gridshift_tuning::Tuning;
 
 #[derive(Args, Clone, Default, PartialEq)]
@@ -51,10 +51,22 @@ pub struct NodeArgs {
     /// Serve jobs in order of arrival [default: short jobs first, with a fair share for each user]
     #[arg(long)]
     pub first_come_first_served: bool,
-    /// Serve the status page, which has no TLS, to other machines [default: only to the
-    /// coordinator's own]
-    #[arg(long)]
-    pub open_page: bool,
+    /// Serve the API for remote clients, and the status page, over HTTPS. Nodes on one machine
+    /// share the port [default: off]
+    #[arg(long, value_name = "ADDR:PORT")]
+    pub https: Option<SocketAddr>,
+    /// The site's certificate for --https, and then its chain, in PEM [default: the cluster's own,
+    /// which clients know by its fingerprint]
+    #[arg(long, value_name = "FILE", requires_all = ["https", "https_key"], value_parser = absolute)]
+    pub https_certificate: Option<PathBuf>,
+    /// The private key of that certificate, in PEM
+    #[arg(long, value_name = "FILE", requires = "https_certificate", value_parser = absolute)]
+    pub https_key: Option<PathBuf>,
+}
+
+/// A launcher may start nodes in another folder.
+fn absolute(path: &str) -> std::io::Result<PathBuf> {
+    std::path::absolute(path)
 }
 
 fn memory_budget(text: &str) -> Result<ByteSize, String> {
@@ -84,7 +96,10 @@ impl NodeArgs {
             listen: self.listen.unwrap_or(default.listen),
             advertise: self.advertise.clone(),
             is_private: false,
-            has_open_page: self.open_page,
+            https: self.https.map(|address| HttpsOptions {
+                address,
+                site_certificate: self.https_certificate.clone().zip(self.https_key.clone()),
+            }),
             peer_timeout: self.silence.unwrap_or(default.peer_timeout),
             sharing: Sharing {
                 queueing: if self.first_come_first_served {
@@ -101,10 +116,10 @@ impl NodeArgs {
 
     /// The options that were given, to pass on to `gridshift node`.
     pub fn to_arguments(&self) -> Vec<String> {
-        let scratch = self.scratch.as_deref().map(|dir| dir.display().to_string());
+        let text_of = |path: &Option<PathBuf>| Some(path.as_ref()?.display().to_string());
         [
             ("memory", self.memory.map(|size| size.0.to_string())),
-            ("scratch", scratch),
+            ("scratch", text_of(&self.scratch)),
             ("scratch-budget", self.scratch_budget.map(|size| size.0.to_string())),
             ("local-cache", self.local_cache.map(|size| size.0.to_string())),
             ("threads", self.threads.map(|threads| threads.to_string())),
@@ -113,12 +128,14 @@ impl NodeArgs {
             ("silence", self.silence.map(|time| format!("{}ms", time.as_millis()))),
             ("settle-time", self.settle_time.map(|time| format!("{}ms", time.as_millis()))),
             ("cache", self.cache.map(|size| size.0.to_string())),
+            ("https", self.https.map(|address| address.to_string())),
+            ("https-certificate", text_of(&self.https_certificate)),
+            ("https-key", text_of(&self.https_key)),
         ]
         .into_iter()
         .filter_map(|(name, value)| Some([format!("--{name}"), value?]))
         .flatten()
         .chain(self.first_come_first_served.then(|| "--first-come-first-served".to_owned()))
-        .chain(self.open_page.then(|| "--open-page".to_owned()))
         .collect()
     }
 }
@@ -133,6 +150,9 @@ fn silence(text: &str) -> Result<Duration, String> {
 
 impl From<&NodeOptions> for NodeArgs {
     fn from(options: &NodeOptions) -> Self {
+        let https = options.https.as_ref();
+        let (https_certificate, https_key) =
+            https.and_then(|https| https.site_certificate.clone()).unzip();
         Self {
             memory: Some(ByteSize(options.memory_bytes)),
             scratch: Some(options.scratch_dir.clone()),
@@ -146,7 +166,9 @@ impl From<&NodeOptions> for NodeArgs {
             cache: Some(ByteSize(options.sharing.cache_bytes)),
             settle_time: Some(options.sharing.settle_time),
             first_come_first_served: options.sharing.queueing == Queueing::Arrival,
-            open_page: options.has_open_page,
+            https: https.map(|https| https.address),
+            https_certificate,
+            https_key,
         }
     }
 }

@@ -87,16 +87,16 @@ fn generate() -> Result<String, rcgen::Error> {
 }
 
 /// The error for a damaged file. It leaves out the parser's message, which may quote the key.
-fn damaged(cluster: &Location, name: &str) -> Error {
+pub(super) fn damaged(cluster: &Location, name: &str) -> Error {
     let advice = "it is damaged\n  Stop the nodes, remove it, and start them again.";
     Error::cluster_file(cluster, name, &advice)
 }
 
-async fn require(cluster: &Location, name: &str) -> Result<Vec<u8>, Error> {
+pub(super) async fn require(cluster: &Location, name: &str) -> Result<Vec<u8>, Error> {
     read(cluster, name).await?.ok_or_else(|| Error::NoCluster(cluster.clone()))
 }
 
-async fn read(cluster: &Location, name: &str) -> Result<Option<Vec<u8>>, Error> {
+pub(super) async fn read(cluster: &Location, name: &str) -> Result<Option<Vec<u8>>, Error> {
     let outcome = if let Some(folder) = cluster.as_path() {
         read_file(&folder.join(name), name == SECRET).await
     } else {

@@ -3,6 +3,7 @@
 //! ```text
 //! identity.pem      the key of every node: whoever can read it is the operator
 //! certificate.pem   its public half, by which a user knows the cluster
+//! https-ID.pem      the certificate of the HTTPS API, whose key is derived from the identity
 //! tokens/USER+HASH  one empty file for each token, and `HASH.revoked` for each that has ended
 //! policy.json       what users may read, and where each may write
 //! ```
@@ -11,6 +12,7 @@
 
 mod edit;
 mod files;
+mod https_certificate;
 mod identity;
 mod policy;
 mod tokens;
@@ -22,7 +24,10 @@ use rustls::pki_types::CertificateDer;
 
 #[cfg(test)]
 pub(crate) use self::policy::Grants;
-pub(crate) use self::{files::restrict_folders, identity::Identity, view_keys::ViewKeys};
+pub(crate) use self::{
+    files::restrict_folders, https_certificate::HttpsCertificate, identity::Identity,
+    view_keys::ViewKeys,
+};
 pub use self::{
     policy::{Permitted, Policy},
     tokens::{CallToken, Token, Tokens},
@@ -42,6 +47,13 @@ impl Credentials {
             None => Self::Operator(Identity::load(cluster).await?),
         })
     }
+}
+
+/// The token or the view key that a request's `headers` hold.
+pub(crate) fn bearer(headers: &http::HeaderMap) -> Option<&str> {
+    let (scheme, secret) =
+        headers.get(http::header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("Bearer").then_some(secret)
 }
 
 /// Refuses a name that is not safe in file names and in logs.

@@ -107,6 +107,18 @@ impl Policy {
         Ok(Some(Self { cluster: cluster.clone(), grants }))
     }
 
+    /// The policy of `cluster` with these [grants](Self::grants_json).
+    pub(crate) fn from_json(cluster: &Location, grants: &str) -> Result<Self, Error> {
+        let grants = Grants::parse(grants.as_bytes());
+        let grants = grants.map_err(|error| Error::cluster_file(cluster, FILE, &error))?;
+        Ok(Self { cluster: cluster.clone(), grants })
+    }
+
+    /// The grants, for a subprocess.
+    pub(crate) fn grants_json(&self) -> String {
+        serde_json::json!(self.grants).to_string()
+    }
+
     /// A policy that allows users nothing.
     pub(crate) fn empty(cluster: &Location) -> Self {
         Self { cluster: cluster.clone(), grants: Grants::default() }
@@ -268,6 +280,34 @@ impl Policy {
         let dest =
             if *caller == Caller::Operator { dest.clone() } else { real_dest.clone().confined() };
         Ok(Permitted { source, dest, real_dest })
+    }
+
+    /// Decides whether `caller` may run the functions of `request`, and read `source` and its other sources.
+    /// Returns the location to read for `source`, and puts those for the others into `request`.
+    pub(crate) async fn permit_request(
+        &self,
+        caller: &Caller,
+        source: &Location,
+        request: &mut LogicalPlan,
+        stores: &dyn StoreProvider,
+    ) -> Result<Location, Error> {
+        self.permit_functions(caller, request)?;
+        let source = self.permit_read(caller, source, stores).await?;
+        self.permit_other_sources(caller, request, stores).await?;
+        Ok(source)
+    }
+
+    /// Decides whether `caller` may read the other sources of `request`, and resolves their links.
+    pub(crate) async fn permit_other_sources(
+        &self,
+        caller: &Caller,
+        request: &mut LogicalPlan,
+        stores: &dyn StoreProvider,
+    ) -> Result<(), Error> {
+        for other in request.other_sources_mut() {
+            *other = self.permit_read(caller, &other.parse()?, stores).await?.to_string();
+        }
+        Ok(())
     }
 
     /// Decides whether `caller` may write `dest`, and returns it with its links resolved.

@@ -1,6 +1,7 @@
 //! The client: finds the coordinator through the lease, and retries calls across failovers.
 
 mod attachments;
+mod awake;
 mod forecast;
 mod offline_cancel;
 mod precompute;
@@ -14,15 +15,15 @@ use gridshift_runtime::{Host, Rpc};
 use gridshift_storage::{Deletion, Location, Reader};
 use gridshift_timing::TracePage;
 use parking_lot::Mutex;
-use tokio::time::{Instant, error::Elapsed, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-pub use self::forecast::{ClusterEstimate, StatisticsUse};
 use self::{
+    awake::timeout_while_awake,
     offline_cancel::cancel_offline,
     route::{Route, RouteSearch},
 };
 use crate::{
-    Caller, ClusterStatus, Error, JobId, JobStatus, NodeStatus, OsHost, Submission,
+    Caller, ClusterStatus, Error, JobId, JobStatus, Node, NodeStatus, OsHost, Submission, Token,
     coordinator::jobs::records::{self, StoredJob},
     election::{Lease, LeaseState},
     meta_store::MetaStore,
@@ -60,6 +61,8 @@ pub struct Client {
     /// How long a call is retried (`--patience`).
     patience: Duration,
     has_token: bool,
+    /// The token of the remote user for whom a node calls. That user has none of this process's rights.
+    relayed_token: Option<Token>,
     /// The way by which the last call was answered.
     route: Mutex<Option<Route>>,
 }
@@ -75,7 +78,21 @@ impl Client {
     pub fn on(host: Arc<dyn Host>, cluster: &Location) -> Result<Self, Error> {
         let store = MetaStore::open(&*host, cluster)?;
         let patience = Duration::from_mins(1);
-        Ok(Self { host, store, patience, has_token: false, route: Mutex::default() })
+        Ok(Self {
+            host,
+            store,
+            patience,
+            has_token: false,
+            relayed_token: None,
+            route: Mutex::default(),
+        })
+    }
+
+    /// A client by which `node` calls for the holder of `token`, who has no account on any machine here.
+    pub(crate) fn relaying(node: &Node, token: Token, patience: Duration) -> Self {
+        let (host, store) = (node.scope().shared_host(), node.store().clone());
+        let route = node.coordinator_address().map(Route::direct).into();
+        Self { host, store, patience, has_token: true, relayed_token: Some(token), route }
     }
 
     /// Sets how long a call waits for its answer. Only a submission waits longer, and only while
@@ -100,7 +117,7 @@ impl Client {
     ) -> Result<Submitted, Error> {
         let (mut passes, mut is_overtaken) = (Vec::new(), false);
         passes.extend(self.pass_of(&submission.dest).await);
-        if self.has_token {
+        if self.account().is_some() {
             let groups = rustix::process::getgroups().unwrap_or_default().into_iter();
             passes.extend(
                 groups.chain([rustix::process::getegid()]).map(|gid| u64::from(gid.as_raw())),
@@ -136,7 +153,7 @@ impl Client {
 
     /// What shows that a token's holder can read the `result`.
     async fn pass_of(&self, result: &Location) -> Option<u64> {
-        result.as_path().filter(|_| self.has_token)?;
+        result.as_path().and(self.account())?;
         Box::pin(self.host.stores().destination(result).ok()?.pass()).await
     }
 
@@ -148,7 +165,17 @@ impl Client {
         passes: Vec<u64>,
     ) -> Result<Submitted, Error> {
         let account = self.account().map(|uid| Account { uid, passes });
-        let id = JobId(self.host.random());
+        self.submit_as(JobId(self.host.random()), submission, replaced, account).await
+    }
+
+    /// Submits under `id`, which makes the call idempotent.
+    pub(crate) async fn submit_as(
+        &self,
+        id: JobId,
+        submission: Submission,
+        replaced: Vec<Location>,
+        account: Option<Account>,
+    ) -> Result<Submitted, Error> {
         let plan = submission.request.clone();
         let request = ClientRequest::Submit(id, submission.into(), account, replaced);
         let bytes = request.encode().map_or(0, |message| message.len());
@@ -177,7 +204,8 @@ impl Client {
 
     /// The account that a token's holder works in.
     fn account(&self) -> Option<u32> {
-        self.has_token.then(|| rustix::process::geteuid().as_raw())
+        (self.has_token && self.relayed_token.is_none())
+            .then(|| rustix::process::geteuid().as_raw())
     }
 
     /// Has the cluster delete the result at `dest`, unless one of its jobs is using it.
@@ -453,46 +481,10 @@ impl Client {
         else {
             return None;
         };
-        records::peek_at_ending(&self.store, *job).await
-    }
-}
-
-/// Awaits `work` for up to `limit`, and adds the wait to `waited`. A time in which this process was
-/// stopped says nothing about the cluster, so it counts as one second.
-async fn timeout_while_awake<T>(
-    limit: Duration,
-    waited: &mut Duration,
-    work: impl Future<Output = T>,
-) -> Result<T, Elapsed> {
-    let (mut work, end) = (pin!(work), waited.saturating_add(limit));
-    loop {
-        let (start, step) =
-            (Instant::now(), end.saturating_sub(*waited).min(Duration::from_secs(1)));
-        let outcome = timeout(step, &mut work).await;
-        *waited += start.elapsed().min(step);
-        if outcome.is_ok() || *waited >= end {
-            return outcome;
+        // A node can read the record whole, which a user may not.
+        if self.relayed_token.is_some() {
+            return None;
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use futures::poll;
-
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn a_pause_of_the_client_itself_uses_up_none_of_its_patience() {
-        let (patience, mut waited) = (Duration::from_mins(1), Duration::ZERO);
-        let answer = async {
-            sleep(Duration::from_secs(1)).await;
-            sleep(Duration::from_secs(2)).await;
-        };
-        let mut calling = Box::pin(timeout_while_awake(patience, &mut waited, answer));
-        assert!(poll!(&mut calling).is_pending());
-        tokio::time::advance(10 * patience).await;
-        assert!(calling.await.is_ok());
-        assert_eq!(waited, Duration::from_secs(3));
+        records::peek_at_ending(&self.store, *job).await
     }
 }

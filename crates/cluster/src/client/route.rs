@@ -1,12 +1,16 @@
 //! How a client reaches the coordinator: at the address in the lease, or through another node
 //! (journal 746).
 
-use std::{io::ErrorKind, sync::Arc, time::Duration};
+use std::{
+    io::{self, ErrorKind},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::future::{FutureExt, select_ok};
 use gridshift_failure::FailureKind;
 use gridshift_runtime::Rpc;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{CLIENT_RPC_TIMEOUT, Client};
 use crate::{
@@ -65,13 +69,13 @@ impl Client {
         request: &ClientRequest,
         delay: Duration,
     ) -> Result<(Route, ClientResponse), Error> {
-        let (host, address) = (&*self.host, &route.address);
+        let address = &route.address;
         let (answer, refusal) = if route.is_relay {
             sleep(delay).await;
             let left = CLIENT_RPC_TIMEOUT.saturating_sub(delay);
-            (Relay(request.clone()).call(host, address, left).await, "reaches no coordinator")
+            (self.send(&Relay(request.clone()), address, left).await, "reaches no coordinator")
         } else {
-            (request.call(host, address, CLIENT_RPC_TIMEOUT).await, "no longer coordinates")
+            (self.send(request, address, CLIENT_RPC_TIMEOUT).await, "no longer coordinates")
         };
         match answer {
             Ok(Some(response)) => Ok((route, response)),
@@ -84,6 +88,21 @@ impl Client {
                 _ => self.no_coordinator(format!("{address}: {error}")),
             }),
         }
+    }
+
+    /// Makes one call, with the relayed token if there is one.
+    async fn send<Q: Rpc>(
+        &self,
+        request: &Q,
+        address: &str,
+        deadline: Duration,
+    ) -> io::Result<Q::Response> {
+        let Some(token) = &self.relayed_token else {
+            return request.call(&*self.host, address, deadline).await;
+        };
+        let token = token.reveal();
+        let calling = self.host.call_for_user(&token, address, request.encode()?);
+        Q::decode_response(&timeout(deadline, calling).await??)
     }
 
     /// At least one route. Relays are tried only if the coordinator has renewed its lease while it

@@ -1,4 +1,4 @@
-//! The status page and the Prometheus metrics, served on the node's one port (journal 015).
+//! The status page and the Prometheus metrics, served on the node's own port and over HTTPS (journal 015).
 //!
 //! ```text
 //!                        once a second                      GET /            anyone
@@ -8,8 +8,8 @@
 //! ```
 //!
 //! **Invariant.** A visitor can change nothing, sees no more than `gridshift status` would show the
-//! key's owner, and costs the node a bounded amount. Unless the operator has opened the page, another
-//! machine gets only the totals, so no browser sends its key over the network.
+//! key's owner, and costs the node a bounded amount. Without TLS another machine gets only the
+//! totals, so no browser sends its key in the clear.
 //! The simulation runs without this module.
 
 mod history;
@@ -27,6 +27,7 @@ use gridshift_storage::Location;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+pub(crate) use self::http::FetchPageData;
 use self::{
     history::ClusterHistory,
     thumbnails::{ThumbnailCache, ThumbnailIndex},
@@ -44,8 +45,6 @@ const DASHBOARD_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) struct Dashboard {
     node: Arc<Node>,
     keys: ViewKeys,
-    /// See [`NodeOptions::has_open_page`](crate::NodeOptions::has_open_page).
-    is_open: bool,
     /// `None` unless this node is the coordinator.
     history: Mutex<Option<Arc<ClusterHistory>>>,
     thumbnail_index: Arc<ThumbnailIndex>,
@@ -53,17 +52,13 @@ pub(crate) struct Dashboard {
 }
 
 impl Dashboard {
-    pub(crate) async fn new(
-        node: Arc<Node>,
-        cluster: &Location,
-        is_open: bool,
-    ) -> Result<Self, Error> {
+    pub(crate) async fn new(node: Arc<Node>, cluster: &Location) -> Result<Self, Error> {
         let keys = ViewKeys::of(cluster).await?;
         let thumbnail_index = Arc::new(ThumbnailIndex::default());
         let index = thumbnail_index.clone();
         node.observe_job_ends(Arc::new(move |output| index.add_ended(output)));
         let (history, thumbnails) = Default::default();
-        Ok(Self { node, keys, is_open, history, thumbnail_index, thumbnails })
+        Ok(Self { node, keys, history, thumbnail_index, thumbnails })
     }
 
     /// The history, if this node is the coordinator. A visitor who comes between the election and the
@@ -92,6 +87,11 @@ impl Dashboard {
 impl Service for Dashboard {
     /// Passes calls on to the node, and adds the caller's link to the page to the cluster's status.
     async fn handle_call(&self, caller: Caller, token: CallToken, request: Bytes) -> Bytes {
+        if caller == Caller::Operator
+            && let Some(wanted) = FetchPageData::decode_request(&request)
+        {
+            return FetchPageData::encode_response(&Box::pin(self.data(wanted)).await);
+        }
         // Comparing the bytes saves parsing a large request twice.
         let is_status =
             ClientRequest::Status.encode().is_ok_and(|status| request.starts_with(&status));
@@ -100,8 +100,10 @@ impl Service for Dashboard {
         };
         let mut response = coordinator.handle(caller.clone(), token, ClientRequest::Status).await;
         if let Some(ClientResponse::Cluster(status)) = &mut response {
-            // A browser does not send a URL's fragment to the server, and keeps it over a redirect.
-            let link = |key| format!("http://{}/#{key}", self.node.address());
+            let plain = || format!("http://{}", self.node.address());
+            let site = status.https.as_ref().map_or_else(plain, |https| https.url.clone());
+            // A browser does not send a URL's fragment to the server.
+            let link = |key| format!("{site}/#{key}");
             status.page = self.keys.key_for(&caller).await.map(link);
         }
         ClientRequest::encode_response(&response)
@@ -112,6 +114,6 @@ impl Service for Dashboard {
     }
 
     async fn serve_http(&self, link: Box<dyn Stream>, is_local: bool) {
-        http::serve(self, link, is_local || self.is_open).await;
+        self.serve_plain(link, is_local).await;
     }
 }

@@ -23,12 +23,12 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::FutureExt;
+use futures::{FutureExt, future::OptionFuture};
 use gridshift_events::Event;
 use gridshift_formats::SourceOpener;
 use gridshift_local_cache::{CacheFolder, LocalCacheGrant};
 use gridshift_reuse::CacheService;
-use gridshift_runtime::{Host, NodeId, Peer, Probe, Rpc, Scope, Stream};
+use gridshift_runtime::{Budgets, Host, NodeId, Peer, Probe, Rpc, Scope, Stream};
 use gridshift_scheduler::{Heartbeat, Inherited};
 use gridshift_shuffle::{Assignment, NodeResources, Worker, WorkerStatus};
 use gridshift_storage::{CacheRank, Location, panics};
@@ -48,6 +48,7 @@ use crate::{
     },
     dashboard::Dashboard,
     election::{Lease, StoreAccess},
+    https::{Api, HttpsListener},
     meta_store::MetaStore,
     protocol::{
         CheckStoreAccess, ClientRequest, ClientResponse, FetchAttempt, FetchTrace, HandOver,
@@ -68,11 +69,18 @@ pub async fn run_node(
     Box::pin(crate::Client::on(host.clone(), &cluster)?.refuse_a_copy())
         .await
         .inspect_err(|_| host.remove_scratch())?;
+    let binding = options
+        .https
+        .as_ref()
+        .map(|https| Box::pin(HttpsListener::bind(&cluster, https, options.advertise.as_deref())));
+    let https =
+        OptionFuture::from(binding).await.transpose().inspect_err(|_| host.remove_scratch())?;
     let info = NodeInfo {
         peer: Peer { id: NodeId(host.random()), address: listener.address().into() },
         host: rustix::system::uname().nodename().to_string_lossy().into_owned(),
         cores: options::machine_cores(),
         pid: std::process::id(),
+        https: https.as_ref().map(|https| https.endpoint.clone()),
     };
     tracing::info!(id = %info.peer.id, address = %info.peer.address, "the node listens");
     let NodeOptions { peer_timeout, sharing, .. } = options;
@@ -81,14 +89,18 @@ pub async fn run_node(
         local_cache: open_local_cache(&options).await,
     };
     let node = Node::new(host.clone(), &cluster, info, resources, peer_timeout, sharing)?;
-    let dashboard = Arc::new(Dashboard::new(node.clone(), &cluster, options.has_open_page).await?);
+    let dashboard = Arc::new(Dashboard::new(node.clone(), &cluster).await?);
     let record_rss = |resident_bytes| node.worker.record_rss(resident_bytes);
-    let budgets = node.worker.context().budgets.clone();
+    let budgets = node.budgets();
     let is_busy = || budgets.memory.used() > 0;
     // The listener is an ordinary task, so that an overloaded node accepts connections slowly and
     // still renews its lease (journal 026).
     let mut serving = JoinSet::new();
     serving.spawn(listener.serve(dashboard.clone()));
+    if let Some(https) = https {
+        tracing::info!(url = https.endpoint.url, "the node serves the HTTPS API");
+        serving.spawn(https.serve(Api::new(node.clone(), dashboard.clone())?));
+    }
     if let Some(volume) = host.scratch_volume() {
         volume.add_cache(CacheRank::SentBlocks, node.worker.scratch_cache());
         node.scope.spawn(volume.keep_headroom());
@@ -265,6 +277,22 @@ impl Node {
 
     pub(crate) fn address(&self) -> &str {
         &self.info.peer.address
+    }
+
+    pub(crate) fn scope(&self) -> &Scope {
+        &self.scope
+    }
+
+    pub(crate) fn store(&self) -> &MetaStore {
+        &self.store
+    }
+
+    pub(crate) fn budgets(&self) -> Arc<Budgets> {
+        self.worker.context().budgets.clone()
+    }
+
+    pub(crate) fn settle_time(&self) -> Duration {
+        self.sharing.settle_time
     }
 
     pub(crate) fn worker_status(&self) -> WorkerStatus {

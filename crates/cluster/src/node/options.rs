@@ -9,7 +9,7 @@ use std::{
 
 use gridshift_runtime::{Capacity, ScratchDir};
 
-use crate::{Error, Sharing};
+use crate::{Error, HttpsOptions, Sharing};
 
 const MIB: u64 = 1 << 20;
 /// An upper bound on an idle node's memory. Budgets are counted above that.
@@ -43,8 +43,8 @@ pub struct NodeOptions {
     pub sharing: Sharing,
     /// Whether the node belongs to a single `run`, so that no other machine can end its job.
     pub is_private: bool,
-    /// Whether other machines are served the status page, which is plain HTTP.
-    pub has_open_page: bool,
+    /// Where the node serves the HTTPS API, if it does.
+    pub https: Option<HttpsOptions>,
 }
 
 impl NodeOptions {
@@ -83,7 +83,7 @@ impl NodeOptions {
             peer_timeout: Duration::from_secs(4),
             sharing: Sharing::default(),
             is_private: false,
-            has_open_page: false,
+            https: None,
         }
     }
 

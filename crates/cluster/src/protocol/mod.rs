@@ -18,7 +18,7 @@ use gridshift_storage::{DeclarationId, Deletion, Location, Reader, StoreId};
 use gridshift_timing::TracePage;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::attempt_pages::FetchAttempt;
+pub(crate) use self::{attempt_pages::FetchAttempt, parsed_size::parsed_json_bytes};
 use crate::{
     ClusterStatus, Error, JobId, JobStatus, Precomputed, Submission, election::StoreAccess,
 };

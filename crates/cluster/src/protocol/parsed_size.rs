@@ -22,17 +22,22 @@ impl ClientRequest {
         if request.get(1) == attachment.get(1) {
             return Ok(());
         }
-        let cost = |byte: &u8| match byte {
-            b',' => JSON_VALUE_BYTES,
-            b'[' => JSON_LIST_BYTES,
-            b'{' => JSON_OBJECT_BYTES,
-            _ => 0,
-        };
-        let bytes = request.iter().map(cost).sum();
+        let bytes = parsed_json_bytes(request);
         let min_memory_bytes = bytes * MEMORY_DIVISOR;
         if min_memory_bytes <= node.memory_bytes {
             return Ok(());
         }
         Err(Error::PlanTooLarge { bytes, min_memory_bytes })
     }
+}
+
+/// The most that the values, lists and objects of the JSON in `text` take once they are parsed.
+pub(crate) fn parsed_json_bytes(text: &[u8]) -> u64 {
+    let cost = |byte: &u8| match byte {
+        b',' => JSON_VALUE_BYTES,
+        b'[' => JSON_LIST_BYTES,
+        b'{' => JSON_OBJECT_BYTES,
+        _ => 0,
+    };
+    text.iter().map(cost).sum()
 }

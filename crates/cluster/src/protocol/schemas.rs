@@ -44,6 +44,8 @@ fn messages() {
         with_call::<PlanRequest>,
         with_call::<FindExtensions>,
         with_call::<CompareUpdate>,
+        with_call::<crate::https::AnswerQuery>,
+        with_call::<crate::dashboard::FetchPageData>,
         with_call::<ChangeListing>,
         with_call::<crate::dashboard::thumbnails::layout::ThumbnailLayout>,
     ];

@@ -11,6 +11,7 @@ pub(crate) use self::decoder::read_in_child;
 use crate::{
     coordinator::jobs::{ChangeListing, CompareUpdate, FindExtensions, PlanRequest},
     dashboard::thumbnails::layout::ThumbnailLayout,
+    https::AnswerQuery,
 };
 
 /// Does what the node asks for on stdin. It limits the whole process, which must do nothing else.
@@ -21,6 +22,10 @@ pub fn run_subprocess() -> io::Result<()> {
     let request = subprocess::receive()?;
     if let Some(planning) = PlanRequest::decode_request(&request) {
         return subprocess::respond(&planning);
+    }
+    if let Some(query) = AnswerQuery::decode_request(&request) {
+        query.lower_priority();
+        return subprocess::respond(&query);
     }
     if let Some(map) = ThumbnailLayout::decode_request(&request) {
         return subprocess::respond(&map);

@@ -10,12 +10,18 @@ const NAME_LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The address from `--advertise`, or else the one that is `bound`. If that is a wildcard, the
 /// address by which other machines most likely know this one.
-pub(super) async fn advertised(advertise: Option<&str>, bound: SocketAddr) -> String {
+pub(crate) async fn advertised(advertise: Option<&str>, bound: SocketAddr) -> String {
     match advertise {
         Some(host) => with_port(host, bound.port()),
         None if bound.ip().is_unspecified() => with_port(&this_host(bound).await, bound.port()),
         None => bound.to_string(),
     }
+}
+
+/// The host in `--advertise`.
+pub(crate) fn without_port(advertise: &str) -> &str {
+    let is_ip = advertise.trim_matches(['[', ']']).parse::<IpAddr>().is_ok();
+    advertise.rsplit_once(':').filter(|_| !is_ip).map_or(advertise, |(host, _)| host)
 }
 
 fn with_port(host: &str, port: u16) -> String {

@@ -223,8 +223,7 @@ pub(super) fn status_of(error: Error) -> Status {
 }
 
 fn token_of(request: &http::Request<Incoming>) -> Option<Token> {
-    let header = request.headers().get(http::header::AUTHORIZATION)?;
-    header.to_str().ok()?.strip_prefix(BEARER)?.parse().ok()
+    crate::auth::bearer(request.headers())?.parse().ok()
 }
 
 fn permits_of(request: &http::Request<Incoming>) -> u32 {

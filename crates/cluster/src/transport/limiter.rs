@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 /// Limits the number of connections, and groups them by their holder: an IP address, or a user.
-pub(super) struct ConnectionLimiter<Holder>(Arc<Mutex<SlotTable<Holder>>>);
+pub(crate) struct ConnectionLimiter<Holder>(Arc<Mutex<SlotTable<Holder>>>);
 
 struct SlotTable<Holder> {
     free: usize,
@@ -19,14 +19,14 @@ struct SlotTable<Holder> {
 }
 
 /// One connection's share of a [`ConnectionLimiter`], released when it is dropped.
-pub(super) struct ConnectionSlot<Holder: Ord> {
+pub(crate) struct ConnectionSlot<Holder: Ord> {
     slots: Arc<Mutex<SlotTable<Holder>>>,
     holder: Holder,
     arrival: u64,
 }
 
 impl<Holder: Ord + Clone> ConnectionLimiter<Holder> {
-    pub(super) fn new(slots: usize) -> Self {
+    pub(crate) fn new(slots: usize) -> Self {
         Self(Arc::new(Mutex::new(SlotTable {
             free: slots.max(1),
             arrivals: 0,
@@ -35,7 +35,7 @@ impl<Holder: Ord + Clone> ConnectionLimiter<Holder> {
     }
 
     /// Admits a connection. If it is evicted later, `disconnect` is cancelled.
-    pub(super) fn admit(
+    pub(crate) fn admit(
         &self,
         holder: Holder,
         disconnect: &CancellationToken,
@@ -49,7 +49,7 @@ impl<Holder: Ord + Clone> ConnectionLimiter<Holder> {
 
     /// Like [`Self::admit`], but only up to `max_held` connections of `holder`, and up to its fair
     /// share: it evicts only from a holder who would still have as many.
-    pub(super) fn try_admit(
+    pub(crate) fn try_admit(
         &self,
         holder: Holder,
         max_held: usize,

@@ -75,7 +75,7 @@ impl Listener {
         let max_strangers = options.capacity().memory_bytes / MEMORY_BYTES_PER_STRANGER;
         let max_strangers = (max_strangers as usize).min(MAX_STRANGERS).min(max_connections);
         let max_clients = (options.capacity().memory_bytes / MEMORY_BYTES_PER_CLIENT) as usize;
-        let failed = |cause| Error::Listen { address: options.listen, cause };
+        let failed = |cause| Error::Listen { address: options.listen, option: "--listen", cause };
         let tcp = listen(options.listen).map_err(failed)?;
         let bound = tcp.local_addr().map_err(failed)?;
         let state = ListenerState {
@@ -101,23 +101,33 @@ impl Listener {
 
     /// Serves until the future is dropped, which closes the port and all its connections.
     pub async fn serve(self, service: Arc<dyn Service>) {
-        let stopped = CancellationToken::new();
-        let _stop_on_drop = stopped.drop_guard_ref();
-        loop {
-            match self.tcp.accept().await {
-                Ok((tcp, peer)) => {
-                    let has_key = self.state.proof.is_shown_on(&tcp, peer);
-                    let origin = Origin { address: peer.ip(), has_key };
-                    let connection = Connection::begin(&self.state, origin, stopped.child_token());
-                    tokio::spawn(connection.run(tcp, service.clone()));
-                    // A flood of new connections must not run ahead of the handshakes that it
-                    // evicts.
-                    tokio::task::yield_now().await;
-                }
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a connection");
-                    sleep(ACCEPT_BACKOFF).await;
-                }
+        accept_all(&self.tcp, |tcp, peer, disconnect| {
+            let has_key = self.state.proof.is_shown_on(&tcp, peer);
+            let origin = Origin { address: peer.ip(), has_key };
+            Connection::begin(&self.state, origin, disconnect).run(tcp, service.clone())
+        })
+        .await;
+    }
+}
+
+/// Has `serve` make a task for each connection to `listener`. The task must end when its token is
+/// cancelled, as all are when this future is dropped.
+pub(crate) async fn accept_all<Task: Future<Output = ()> + Send + 'static>(
+    listener: &TcpListener,
+    serve: impl Fn(TcpStream, SocketAddr, CancellationToken) -> Task,
+) {
+    let stopped = CancellationToken::new();
+    let _stop_on_drop = stopped.drop_guard_ref();
+    loop {
+        match listener.accept().await {
+            Ok((tcp, peer)) => {
+                tokio::spawn(serve(tcp, peer, stopped.child_token()));
+                // A flood of new connections must not run ahead of the handshakes that it evicts.
+                tokio::task::yield_now().await;
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                sleep(ACCEPT_BACKOFF).await;
             }
         }
     }
@@ -126,15 +136,20 @@ impl Listener {
 fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
-    if let Err(error) = defer_accept(&socket, HANDSHAKE_TIMEOUT) {
-        tracing::warn!(%error, "silent connections can displace those of other nodes");
-    }
     socket.bind(address)?;
+    listen_on(socket)
+}
+
+/// Listens on a `socket` that is bound.
+pub(crate) fn listen_on(socket: TcpSocket) -> io::Result<TcpListener> {
+    if let Err(error) = defer_accept(&socket, HANDSHAKE_TIMEOUT) {
+        tracing::warn!(%error, "silent connections can displace others");
+    }
     socket.listen(LISTEN_BACKLOG)
 }
 
 /// The usual soft limit of 1,024 is too low for a coordinator. Returns the limit now in force.
-fn raise_open_files_limit() -> usize {
+pub(crate) fn raise_open_files_limit() -> usize {
     let maximum = getrlimit(Resource::Nofile).maximum;
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         tracing::warn!(%error, "cannot raise the limit on open files");

@@ -31,9 +31,15 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use gridshift_runtime::Stream;
 
-pub(crate) use self::dialer::Dialer;
-pub(crate) use self::grpc::MAX_USER_MESSAGE_BYTES;
 pub use self::listener::Listener;
+pub(crate) use self::{
+    address::{advertised, without_port},
+    dialer::{Dialer, HANDSHAKE_TIMEOUT},
+    grpc::MAX_USER_MESSAGE_BYTES,
+    limiter::{ConnectionLimiter, ConnectionSlot},
+    listener::{accept_all, listen_on, raise_open_files_limit},
+    socket::Socket,
+};
 use crate::{CallToken, Caller, protocol::versions::PROTOCOL_VERSION};
 
 /// What a [`Listener`] hands its connections to.

@@ -36,7 +36,7 @@ thread_local! {
 /// A socket that reads ahead, because rustls asks for only 4 KiB at a time.
 ///
 /// The buffer is given up as soon as it is used up, so that hundreds of idle connections hold none.
-pub(super) struct Socket {
+pub(crate) struct Socket {
     tcp: TcpStream,
     ahead: Vec<u8>,
     taken: usize,
@@ -47,13 +47,13 @@ pub(super) struct Socket {
 }
 
 impl Socket {
-    pub(super) fn new(tcp: TcpStream) -> io::Result<Self> {
+    pub(crate) fn new(tcp: TcpStream) -> io::Result<Self> {
         tcp.set_nodelay(true)?;
         Ok(Self { tcp, ahead: Vec::new(), taken: 0, handshake_bytes: None, is_at_limit: false })
     }
 
     /// Limits what the peer can make TLS buffer before its handshake has ended, or lifts the limit.
-    pub(super) fn limit_handshake(&mut self, is_limited: bool) {
+    pub(crate) fn limit_handshake(&mut self, is_limited: bool) {
         self.handshake_bytes = is_limited.then_some(MAX_HANDSHAKE_BYTES);
     }
 

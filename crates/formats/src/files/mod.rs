@@ -28,11 +28,15 @@ use crate::{Result, SourceError};
 pub(crate) const MAX_REPEATED_BYTES: u64 = 512 << 20;
 
 /// The paths of the local files that `source` names, by itself or as a glob. A folder names none.
-pub async fn local_files(stores: &dyn StoreProvider, source: &Location) -> Result<Vec<String>> {
+pub async fn local_files(
+    stores: &dyn StoreProvider,
+    source: &Location,
+    access: &ReadAccess,
+) -> Result<Vec<String>> {
     if source.as_path().is_none() {
         return Ok(Vec::new());
     }
-    let files = match files_with_group(stores, (source, &ReadAccess::Anywhere), true).await? {
+    let files = match files_with_group(stores, (source, access), true).await? {
         None => listing::named_without_group(stores, source).await?.and_then(Named::files),
         files => files,
     };

@@ -112,13 +112,16 @@ impl Repository<'_> {
             }
         }
         let indices: BTreeSet<_> = expected.keys().chain(found.keys()).collect();
-        let compare = |index| {
+        let indices = Vec::from_iter(indices);
+        // A closure that took a reference would keep this future from being `Send`.
+        let compare = |position: usize| {
+            let index = indices[position];
             let pair = (expected.get(index), found.get(index));
             async move {
                 Ok::<_, Error>((index, self.compare_chunk(encodings, index, pair, purpose).await?))
             }
         };
-        let mut verdicts = stream::iter(indices).map(compare).buffered(self.concurrency());
+        let mut verdicts = stream::iter(0..indices.len()).map(compare).buffered(self.concurrency());
         let (mut change, mut seen) = (Change::default(), Fingerprints::new());
         while let Some((index, (is_same, fingerprint))) = verdicts.try_next().await? {
             change.chunks.extend((!is_same).then(|| index.clone()));

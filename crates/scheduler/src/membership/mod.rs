@@ -368,6 +368,7 @@ impl Membership {
             local_cache_bytes: status.local_cache.budget_bytes,
             local_cache_used_bytes: status.local_cache.used_bytes,
             is_draining: *is_draining,
+            https: info.https.clone(),
         };
         self.nodes.values().map(describe).collect()
     }

@@ -89,7 +89,8 @@ impl TestCluster {
             refusing: BTreeSet::new(),
         };
         let host = (id.0 / self.per_machine).to_string();
-        let node = NodeInfo { peer: Peer { id, address: "".into() }, host, cores: 1, pid: 0 };
+        let node =
+            NodeInfo { peer: Peer { id, address: "".into() }, host, cores: 1, pid: 0, https: None };
         Heartbeat {
             term: 1,
             node,

@@ -119,7 +119,8 @@ impl SimProcess {
         let id = NodeId(world.draw(0..0x100) << 56 | u64::from(pid));
         log::record(SimEvent::NodeStarted { pid, address: address.to_string() });
         let peer = Peer { id, address: address.clone() };
-        let info = NodeInfo { peer, host: address.to_string(), cores: size.threads, pid };
+        let info =
+            NodeInfo { peer, host: address.to_string(), cores: size.threads, pid, https: None };
         let resources = process.resources();
         let node = Node::new(
             process.clone(),

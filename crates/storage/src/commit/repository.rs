@@ -77,6 +77,13 @@ impl Location {
     pub fn is_repository(&self) -> bool {
         self.split_name().is_some_and(|(_, name)| name.to_lowercase().ends_with(".icechunk"))
     }
+
+    /// Whether this is named as a NetCDF file, which a client makes of a job's result.
+    pub fn is_netcdf(&self) -> bool {
+        let name = self.to_string().to_lowercase();
+        let ending = std::path::Path::new(&name).extension();
+        ending.is_some_and(|ending| ending == "nc" || ending == "nc4")
+    }
 }
 
 impl ResultMetadata {

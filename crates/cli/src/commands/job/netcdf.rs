@@ -3,7 +3,7 @@
 //!
 //! `python/gridshift/netcdf/__main__.py` describes the exchange of lines with the child process.
 
-use std::{path::Path, process::Stdio};
+use std::process::Stdio;
 
 use anyhow::{Context, Result, bail};
 use bytesize::ByteSize;
@@ -17,12 +17,6 @@ use tokio::{
 };
 
 use crate::{launch::dask::interpreter, output::UsageError};
-
-/// Whether `dest` is named as a NetCDF file.
-pub fn is_netcdf(dest: &Location) -> bool {
-    let name = dest.to_string().to_lowercase();
-    Path::new(&name).extension().is_some_and(|ending| ending == "nc" || ending == "nc4")
-}
 
 /// Where a job's result goes.
 #[derive(Deserialize)]

@@ -4,7 +4,9 @@ use std::{num::NonZeroUsize, path::PathBuf, slice, time::Duration};
 
 use anyhow::{Result, anyhow, bail};
 use clap::Args;
-use gridshift_cluster::{Client, JobId, JobState, JobStatus, Submission, Submitted, estimate};
+use gridshift_cluster::{
+    Client, JobId, JobState, JobStatus, Submission, Submitted, estimate, reports::JobReport,
+};
 use gridshift_failure::{Failure, FailureKind};
 use gridshift_formats::ListingStep;
 use gridshift_storage::{Location, OsStores, WriteMode};
@@ -12,11 +14,11 @@ use tokio_util::sync::CancellationToken;
 
 use super::{
     Nodes, conclude, destination, explain_lost_job, follow, listing,
-    netcdf::{NetCdfWriter, is_netcdf},
+    netcdf::NetCdfWriter,
     overwrite::{Overwrite, discard},
     renames::Renamer,
     repeated_overwrite::after_earlier_overwrite,
-    summary::{JobOutput, print_files},
+    summary::print_files,
     trace::{self, TraceFile},
 };
 use crate::{
@@ -131,10 +133,10 @@ impl RunCommand {
         if args.user.is_some() && args.cluster.is_some() && args.client.token()?.is_some() {
             print_stderr("warning: --user is ignored, since your token says whose job this is");
         }
-        if args.series.is_some() && !is_netcdf(&dest) {
+        if args.series.is_some() && !dest.is_netcdf() {
             bail!(UsageError(format!("--series is for NetCDF files, and {dest} is a Zarr store")));
         }
-        if args.update && is_netcdf(&dest) {
+        if args.update && dest.is_netcdf() {
             bail!(UsageError(format!(
                 "{dest} is NetCDF, which cannot be updated in place\n  Write to Zarr, or use --overwrite."
             )));
@@ -161,7 +163,7 @@ impl RunCommand {
             fill: false,
         };
         let runner = Runner { args, stop, output };
-        if is_netcdf(&submission.dest) && !runner.args.sink {
+        if submission.dest.is_netcdf() && !runner.args.sink {
             runner.write_netcdf(submission).await
         } else if let (true, Some(cluster)) = (runner.args.detach, &runner.args.cluster) {
             runner.detach(submission, cluster).await
@@ -194,7 +196,7 @@ impl Runner {
             self.submit(submission, Vec::new(), cluster).await?;
         let status = client.watch(job).await?;
         let advice = format!("job {job} is recorded\n  gridshift wait {cluster} {job}");
-        self.output.answer(&JobOutput::of_submission(&status, submission), advice);
+        self.output.answer(&JobReport::of_submission(&status, submission), advice);
         Ok(ExitState::Done)
     }
 

@@ -1,37 +1,12 @@
 //! What a job did, and how to open its result.
 
-use gridshift_cluster::{JobId, JobState, JobStatus};
-use serde::Serialize;
+use gridshift_cluster::{JobState, JobStatus, reports::JobReport};
 
 use super::progress::progress_text;
 use crate::output::{
     ERROR_PREFIX, Output, print_stderr,
     units::{count, share, size, table, time},
 };
-
-/// A job as `--json` gives it.
-#[derive(Serialize)]
-pub struct JobOutput<'a> {
-    job: JobId,
-    /// The id that `cancel --submission` takes.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    submission: Option<JobId>,
-    /// The NetCDF files that were written.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    files: Option<&'a [String]>,
-    #[serde(flatten)]
-    status: &'a JobStatus,
-}
-
-impl<'a> JobOutput<'a> {
-    pub fn of(status: &'a JobStatus) -> Self {
-        Self { job: status.id, submission: None, files: None, status }
-    }
-
-    pub fn of_submission(status: &'a JobStatus, submission: JobId) -> Self {
-        Self { submission: Some(submission), ..Self::of(status) }
-    }
-}
 
 /// Prints a committed job whose result is in these NetCDF `files`.
 pub fn print_files(status: &JobStatus, files: &[String], output: Output) {
@@ -41,7 +16,7 @@ pub fn print_files(status: &JobStatus, files: &[String], output: Output) {
         _ => format!("{}, with xarray.open_mfdataset", count(files.len() as u64, "file")),
     };
     let (wall, costs) = (time(status.wall_s), costs(status, vec![("open", opening)]));
-    let answer = JobOutput { files: Some(files), ..JobOutput::of(status) };
+    let answer = JobReport::with_files(status, files);
     output.answer(&answer, format!("computed in {wall}, and wrote {}\n{costs}", status.dest));
 }
 
@@ -56,7 +31,7 @@ pub fn print_job(status: &JobStatus, output: Output) {
     if let (JobState::Failed, Some(error)) = (status.state, &status.error) {
         print_stderr(format_args!("{ERROR_PREFIX}{error}"));
     }
-    output.answer(&JobOutput::of(status), summary(status));
+    output.answer(&JobReport::of(status), summary(status));
 }
 
 pub fn state_name(state: JobState) -> &'static str {

@@ -55,7 +55,10 @@ pub(crate) struct ClusterSnapshot {
 impl ClusterSnapshot {
     /// As much of the snapshot as `caller` may see.
     fn redacted_for(self, caller: &Caller, cluster: &Location) -> ClusterStatus {
+        let endpoints =
+            self.nodes.iter().filter_map(|node| Some((node.is_draining, node.https.as_ref()?)));
         ClusterStatus {
+            https: endpoints.min().map(|(_, endpoint)| endpoint.clone()),
             cluster: cluster.to_string(),
             coordinator: self.coordinator,
             nodes: self.nodes,

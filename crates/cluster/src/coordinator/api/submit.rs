@@ -165,9 +165,7 @@ impl SubmissionPipeline {
         let stores = self.context.scope.host().stores();
         let Permitted { source, dest, real_dest } =
             policy.permit(&caller, &submission.source, &submission.dest, stores).await?;
-        for other in submission.request.other_sources_mut() {
-            *other = policy.permit_read(&caller, &other.parse()?, stores).await?.to_string();
-        }
+        policy.permit_other_sources(&caller, &mut submission.request, stores).await?;
         *replaced = inputs::permit_replacing(&policy, &caller, replaced, stores).await?;
         replaced.extend((submission.mode != WriteMode::Resume).then(|| real_dest.clone()));
         if is_known? {

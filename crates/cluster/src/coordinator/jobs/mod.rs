@@ -39,7 +39,7 @@ pub(crate) use self::{
     listing::{ChangeListing, change_listing},
     losses::CompareUpdate,
     outage::{OutageCheck, until_gone},
-    planner::{PlanRequest, PlannedJob, Planner},
+    planner::{MAX_INDEX_ROUNDS, PlanError, PlanRequest, PlannedJob, Planner},
     quota::Quota,
     recovery::JobRecovery,
     withdrawal::WithdrawalWatch,

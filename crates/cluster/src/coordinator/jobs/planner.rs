@@ -42,7 +42,7 @@ use crate::{
 const PLANNER_MEMORY_WAITS: u32 = 6;
 
 /// How many subprocesses may index one set of files in turn (journal 123).
-const MAX_INDEX_ROUNDS: u32 = 32;
+pub(crate) const MAX_INDEX_ROUNDS: u32 = 32;
 
 /// The call to a subprocess that plans one job.
 #[derive(Serialize, Deserialize)]
@@ -106,6 +106,15 @@ pub(crate) enum Planning {
     LookedUp(ChunkLookups),
 }
 
+impl PlanError {
+    /// See [`SandboxCall::may_be_out_of_memory`].
+    pub fn may_be_out_of_memory(&self) -> bool {
+        // A decompressor calls its input corrupt, and a compressor fails on a coordinate.
+        let kinds = [FailureKind::CorruptInput, FailureKind::Unrepresentable];
+        matches!(self, Self::Failed(failure) if kinds.contains(&failure.kind))
+    }
+}
+
 impl From<Error> for PlanError {
     fn from(error: Error) -> Self {
         let failure = Failure::from(&error);
@@ -136,9 +145,7 @@ impl SandboxCall for PlanRequest {
     }
 
     fn may_be_out_of_memory(answer: &Self::Response) -> bool {
-        // A decompressor calls its input corrupt, and a compressor fails on a coordinate.
-        let kinds = [FailureKind::CorruptInput, FailureKind::Unrepresentable];
-        matches!(answer, Err(PlanError::Failed(failure)) if kinds.contains(&failure.kind))
+        answer.as_ref().is_err_and(PlanError::may_be_out_of_memory)
     }
 }
 

@@ -1,4 +1,4 @@
-// Fetches the cluster's status from the coordinator once a second, and shows it.
+// Fetches the cluster's status once a second, and shows it.
 
 import { showFaults, showNodes, showThroughput, showUsers } from "./cluster.js";
 import { count, element } from "./elements.js";
@@ -12,7 +12,7 @@ let nodes = [];
 
 function request(path, options) {
   const headers = { authorization: `Bearer ${location.hash.slice(1)}` };
-  return fetch(path, { headers, redirect: "manual", ...options });
+  return fetch(path, { headers, ...options });
 }
 
 function showAll(view) {
@@ -27,7 +27,7 @@ function showAll(view) {
   showUsers(byId("users"), view.users);
   showNodes(byId("nodes"), view.nodes, view.coordinator);
   showFaults(byId("faults"), view.faults);
-  nodes = view.nodes.filter((node) => node.id !== view.coordinator);
+  nodes = view.nodes;
   main.hidden = false;
 }
 
@@ -37,13 +37,15 @@ function notify(...message) {
   main.classList.toggle("stale", message.length > 0);
 }
 
-/** Offers links to other nodes, which redirect to the next coordinator. */
+/** Offers links to the nodes at other addresses, each of which serves the page too. */
 function notifyUnreachable() {
-  const link = ({ address }) =>
-    element("a", { href: `http://${address}/${location.hash}` }, address);
-  const links = nodes.slice(0, 3).flatMap((node) => [" ", link(node)]);
-  const advice = links.length ? " If another node has taken over, any of these leads to it:" : "";
-  notify("The coordinator does not answer.", advice, ...links);
+  const isPlain = location.protocol === "http:";
+  const sites = nodes.map((node) => (isPlain ? `http://${node.address}` : node.https?.url));
+  const others = [...new Set(sites)].filter((site) => site && site !== location.origin);
+  const link = (site) => element("a", { href: `${site}/${location.hash}` }, new URL(site).host);
+  const links = others.slice(0, 3).flatMap((site) => [" ", link(site)]);
+  const advice = links.length ? " Other nodes serve this page too:" : "";
+  notify("This node does not answer.", advice, ...links);
 }
 
 async function update() {
@@ -54,8 +56,6 @@ async function update() {
   if (view) {
     showAll(view);
     notify();
-  } else if (response?.type === "opaqueredirect") {
-    location.reload();
   } else if (response?.status === 403) {
     main.hidden = true;
     notify("This address has no valid key. ", element("b", "gridshift status"), " prints yours.");

@@ -57,7 +57,13 @@ impl Process {
         let cluster: Location = CLUSTER.parse().expect("a URL");
         self.node.get_or_init(|| {
             let peer = Peer { id: NodeId(self.random()), address: "node".into() };
-            let info = NodeInfo { peer, host: "node".into(), cores: CAPACITY.threads, pid: 1 };
+            let info = NodeInfo {
+                peer,
+                host: "node".into(),
+                cores: CAPACITY.threads,
+                pid: 1,
+                https: None,
+            };
             let resources = NodeResources { capacity: CAPACITY, local_cache: None };
             let node =
                 Node::new(self.clone(), &cluster, info, resources, SILENCE, Sharing::default());
