@@ -23,14 +23,25 @@ from gridshift.api.computation import Computation
 from gridshift.api.concat import concat
 from gridshift.api.dataset import DataArray, Dataset
 from gridshift.api.estimate import Plan
-from gridshift.api.functions import DataTree, corr, cov, polyval, where
+from gridshift.api.functions import (
+    DataTree,
+    broadcast,
+    corr,
+    cov,
+    full_like,
+    ones_like,
+    polyval,
+    where,
+    zeros_like,
+)
 from gridshift.api.grouping import GroupBy, Resample
 from gridshift.api.merge import combine_by_coords, combine_nested, merge, open_mfdataset
 from gridshift.api.regridding import Regions
 from gridshift.api.request import Options
 from gridshift.api.rolling import Rolling
-from gridshift.api.source import source
+from gridshift.api.source import open_dataarray, open_dataset, open_zarr, source
 from gridshift.backend import open
+from gridshift.boundary import mark_entries
 from gridshift.client import Client
 from gridshift.engine.job import Job
 from gridshift.engine.status import JobStatus
@@ -54,6 +65,7 @@ from gridshift.errors import (
     SourceChanged,
     StoreFailed,
     UnknownName,
+    UnsupportedArgument,
 )
 from gridshift.manage import delete, share
 from gridshift.remote.client import RemoteClient, connect
@@ -94,9 +106,11 @@ __all__ = [
     "SourceChanged",
     "StoreFailed",
     "UnknownName",
+    "UnsupportedArgument",
     "align",
     "apply",
     "apply_ufunc",
+    "broadcast",
     "climate",
     "combine_by_coords",
     "combine_nested",
@@ -105,12 +119,20 @@ __all__ = [
     "corr",
     "cov",
     "delete",
+    "full_like",
     "function",
     "merge",
+    "ones_like",
     "open",
+    "open_dataarray",
+    "open_dataset",
     "open_mfdataset",
+    "open_zarr",
     "polyval",
     "share",
     "source",
     "where",
+    "zeros_like",
 ]
+
+mark_entries(globals())

@@ -11,12 +11,16 @@ from xarray.backends import BackendEntrypoint, StoreBackendEntrypoint
 
 from gridshift import engine
 from gridshift.edit.recovery import Unfinished
+from gridshift.errors import RequestRefused
 from gridshift.locations import Location, absolute
 from gridshift.result.basic_store import BasicStore
 from gridshift.result.completeness import check_report
 from gridshift.result.snapshot import pinned
 from gridshift.result.store import StoredResult, claim_at, default_chunks, store_of
 from gridshift.stores import StorageOptions
+
+_OF_FILES = (".nc", ".nc4", ".h5", ".hdf5", ".grib", ".grib2", ".grb", ".grb2")
+"""The endings of single files, of which none is a result that `open` reads."""
 
 
 def open(
@@ -50,9 +54,17 @@ def open(
     IncompleteResult
         If chunks are missing, and `partial` is False.
     """
+    advice = "To compute from other data, use gridshift.source. To look at it, use xarray."
+    if str(store).lower().endswith(_OF_FILES):
+        raise RequestRefused(f"gridshift.open reads only the results of to_zarr\n  {advice}")
     reader = engine.of(store)
-    stored = reader.pinned(reader.locate(store, storage_options), partial=partial)
-    return open_stored(stored, partial, **options)
+    try:
+        stored = reader.pinned(reader.locate(store, storage_options), partial=partial)
+        return open_stored(stored, partial, **options)
+    except RequestRefused as refusal:
+        if "holds no Gridshift result" in str(refusal):
+            refusal.args = (f"{refusal.args[0]}\n  {advice}",)
+        raise
 
 
 def open_stored(location: Any, partial: bool = False, **options: Any) -> Any:

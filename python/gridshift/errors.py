@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import re
 from dataclasses import dataclass
+from types import TracebackType
 from typing import Any, Self
 
 from gridshift.escape import escape
@@ -65,6 +66,8 @@ class GridshiftError(Exception):
 
     failure: Failure | None = None
     """The engine's account of it. `None` if the package raised it by itself."""
+    full_traceback: TracebackType | None = None
+    """The frames inside Gridshift too, which `__traceback__` leaves out."""
 
     def __init__(self, *args: object) -> None:
         super().__init__(*(_without_secrets(arg) if isinstance(arg, str) else arg for arg in args))
@@ -77,12 +80,20 @@ class GridshiftError(Exception):
         error.failure = failure
         return error
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A traceback cannot be pickled."""
+        return type(self), self.args, vars(self) | {"full_traceback": None}
+
     def __str__(self) -> str:
         return escape(super().__str__())
 
 
 class RequestRefused(GridshiftError, ValueError):
     """The request cannot be run as it stands. Nothing was written."""
+
+
+class UnsupportedArgument(RequestRefused, TypeError):
+    """A function does not take this argument, though xarray's may."""
 
 
 class UnknownName(RequestRefused):

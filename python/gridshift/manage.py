@@ -2,9 +2,8 @@
 
 from __future__ import annotations
 
-import warnings
-
 from gridshift import engine
+from gridshift.boundary import warn
 from gridshift.engine.clusters import Cluster
 from gridshift.locations import Location
 from gridshift.stores import StorageOptions
@@ -35,7 +34,7 @@ def delete(
     deleter = engine.on(cluster)
     report = deleter.delete(location := deleter.locate(store, storage_options), force)
     if report["other_files_kept"]:
-        warnings.warn(f"{location} holds other files, which are kept", stacklevel=2)
+        warn(f"{location} holds other files, which are kept")
     return bool(report["deleted"])
 
 

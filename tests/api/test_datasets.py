@@ -70,20 +70,11 @@ def test_variables_come_in_xarrays_order(tmp_path, cluster, format):
         "ds.t.lon.variable.values = ds.lon.values - 360",
         "ds.t['lon'].values[:] = 0",
         "ds.coords['lon'].values[:] = 0",
-        "ds.coords['lon'] = ds.lon - 360",
         "ds.y.values[0] = 0",
-        "ds.lon.y.attrs['units'] = 'm'",
-        "ds.lon.attrs['units'] = 'radians'",
-        "ds.lon.attrs.update(units='radians')",
-        "ds.lon.attrs = {}",
-        "ds.time.encoding['units'] = 'days since 2000-01-01'",
-        "ds.time.encoding = {}",
-        "ds.t.attrs['units'] = 'degC'",
         "ds.t.values = 0",
-        "ds['lon'] = ds.t",
     ],
 )
-def test_an_edit_in_place_is_refused(both, edit):
+def test_an_edit_of_values_in_place_is_refused(both, edit):
     with pytest.raises((gridshift.RequestRefused, ValueError), match=r"in place|read-only|assign"):
         exec(edit, both.lazy)
     xr.testing.assert_identical(both.lazy["ds"].lon, DS.lon)

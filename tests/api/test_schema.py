@@ -116,21 +116,6 @@ def test_a_selection_does_not_inherit_the_schema_of_its_array(ds):
     assert pickle.loads(pickle.dumps(ds)).sizes == ds.sizes
 
 
-@pytest.mark.parametrize(
-    "change",
-    [
-        "ds.t2m.attrs['units'] = 'degC'",
-        "ds.coords['lon'] = ds.lon - 180",
-        "ds['lon'] = ds.lon - 180",
-        "ds.lon = ds.lon - 180",
-        "ds.t2m.name = 'tas'",
-    ],
-)
-def test_a_change_in_place_is_not_lost_silently(ds, change):
-    with pytest.raises(gridshift.RequestRefused, match="assign_coords"):
-        exec(change)
-
-
 def test_copies_of_attributes_and_coordinates_are_ordinary_ones(ds):
     copy.deepcopy(ds.t2m.attrs)["units"] = "degC"
     weights = xr.DataArray(np.ones(4), ds.t2m.isel(time=0, lon=0, drop=True).coords)

@@ -53,7 +53,7 @@ def align(
     def labelled(array: Any) -> Any:
         """`array`, with the others' labels along the dimensions where it has none."""
         lacking = {dim: labels[dim] for dim in labels if dim in {*array.dims} - {*array.indexes}}
-        return array.assign_coords(lacking) if lacking else array
+        return array.assign_coords(lacking) if lacking else array.copy(deep=False)
 
     return tuple(labelled(operand) if _is_array(operand) else operand for operand in aligned)
 

@@ -43,7 +43,7 @@ class Binning(Groupable):
             self._key(numbers.fillna(0))  # Refuses other labels than the array's.
             inside = {str(group.dims[0]): codes >= 0}
             self, numbers = self.isel(inside), numbers.isel(inside)
-        return Bins(**vars(self.groupby(numbers)), _labels=categories)
+        return Bins(**vars(replace(self.groupby(numbers))), _labels=categories)
 
 
 @dataclass(frozen=True, eq=False)

@@ -76,6 +76,22 @@ class Coarsen(Reductions):
         """Found only when needed, since its module imports Numba if that is installed."""
         return type(xr.DataArray([0], dims="x").coarsen(x=1))
 
+    def construct(
+        self, window_dim: Any = None, keep_attrs: bool | None = None, **by_name: Any
+    ) -> Any:
+        """Makes two dimensions of each that is cut, as in `construct(time=("year", "month"))`."""
+        array: Any = self._array
+        for dim, blocks in self._blocks.items():
+            size, length, is_left = array.sizes[dim], blocks["length"], blocks["side"] == "left"
+            if (extra := size % length) and blocks["boundary"] == "trim":
+                array = array.isel({dim: slice(size - extra) if is_left else slice(extra, None)})
+            elif extra and blocks["boundary"] == "pad":
+                array = array.pad({dim: (0, length - extra) if is_left else (length - extra, 0)})
+        lengths = {dim: blocks["length"] for dim, blocks in self._blocks.items()}
+        return array._as_xarray_does(
+            "construct", lambda x: x.coarsen(lengths).construct(window_dim, keep_attrs, **by_name)
+        )
+
     def any(self) -> Any:
         """Whether any element of each block is true."""
         if any(blocks["boundary"] == "pad" for blocks in self._blocks.values()):

@@ -10,16 +10,16 @@ import xarray as xr
 
 from gridshift.api import cell_bounds
 from gridshift.api.alignment import align, for_arithmetic, templates_of, with_common_labels
+from gridshift.api.dropping import Dropping
 from gridshift.api.operands import holding
 from gridshift.api.reindex import with_attributes_of
-from gridshift.api.stack import Stacking
 from gridshift.api.units import UNITS, have_same_units, without
 from gridshift.api.user_functions import plain_attributes
 from gridshift.api.variable import Variable, concatenated
 from gridshift.errors import RequestRefused
 
 
-class Combining(Stacking):
+class Combining(Dropping):
     """The methods that Datasets and DataArrays share."""
 
     def fillna(self, value: Any) -> Self:
@@ -69,17 +69,6 @@ class Combining(Stacking):
         bounds = cell_bounds.known_to(theirs, labels)
         broadcast: Self = ours._each(repeated)._with_coordinates(labels, bounds)
         return broadcast.transpose(*sizes)
-
-    def _where_dropping(self, cond: Any, other: Any) -> Self:
-        if not isinstance(cond, xr.DataArray):
-            raise RequestRefused(
-                "where can drop labels only by a condition that is an xarray.DataArray\n"
-                "  Compute the condition first, or leave out drop."
-            )
-        self, cond = with_common_labels([self, cond], "inner")
-        kept = {str(dim): cond.any(set(cond.dims) - {dim}).values for dim in cond.dims}
-        dropped: Self = self.where(cond, other).isel(kept)
-        return dropped
 
     def _with_equal_labels(self, other: Any) -> tuple[Any, ...]:
         return tuple(with_common_labels([self, other], "exact"))

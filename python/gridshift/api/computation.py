@@ -5,7 +5,6 @@ from __future__ import annotations
 import copy
 import dataclasses
 import os
-import warnings
 from collections.abc import Mapping
 from typing import Any, Literal, Unpack
 
@@ -30,6 +29,7 @@ from gridshift.api.schema import (
     merge_parts,
 )
 from gridshift.api.variable import Variable
+from gridshift.boundary import warn
 from gridshift.edit.region import Edit, EditMode, Region
 from gridshift.engine import JobRequest
 from gridshift.engine.clusters import (
@@ -156,7 +156,7 @@ class Computation(Request):
         if self._is_whole and all(node.op in ("scan", "rechunk") for node in nodes):
             each = (node.opened.omitted.items() for node in nodes if node.opened)
             for name, reason in sorted({item for own in each for item in own}):
-                warnings.warn(escape(f"leaving out {name}: {reason}"), stacklevel=3)
+                warn(escape(f"leaving out {name}: {reason}"))
 
     def _apply_valid_ranges(self) -> None:
         """Decodes each plain copy whose valid range is to be applied, which xarray would not do."""
@@ -223,7 +223,7 @@ class Computation(Request):
             runner.stage(request, export.staging, progress)
             files = export.write()
         for warning in export.warnings:
-            warnings.warn(warning, stacklevel=2)
+            warn(warning)
         return files
 
     def to_zarr(

@@ -13,6 +13,7 @@ import numpy as np
 import xarray as xr
 
 from gridshift.api import alignment, cell_bounds, logical_plan
+from gridshift.api.attributes import with_more_attributes
 from gridshift.api.cuts import cutting
 from gridshift.api.dataset import DataArray, Dataset, Lazy, as_lazy
 from gridshift.api.joins import without_lost_coordinates
@@ -22,7 +23,6 @@ from gridshift.api.reindex import (
     check_stacked_cells,
     fill_values,
     with_gaps,
-    with_more_attributes,
 )
 from gridshift.api.request import Request
 from gridshift.api.schema import with_room_for_nan

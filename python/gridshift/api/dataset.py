@@ -15,6 +15,7 @@ from collections.abc import (
     KeysView,
     Mapping,
     Sequence,
+    ValuesView,
 )
 from dataclasses import replace
 from types import MappingProxyType
@@ -32,9 +33,8 @@ import xarray as xr
 from gridshift.api import (
     expressions,
     joins,
-    read_only,
     statistics,
-    user_functions,
+    views,
 )
 from gridshift.api.alignment import for_arithmetic
 from gridshift.api.bins import Binning
@@ -43,6 +43,7 @@ from gridshift.api.combining import as_one_array
 from gridshift.api.computation import Computation, template_of
 from gridshift.api.expressions import call
 from gridshift.api.grouping import GroupBy
+from gridshift.api.in_place import METADATA
 from gridshift.api.indexers import as_names
 from gridshift.api.interpolation import Interpolating
 from gridshift.api.left_operands import accept_lazy_operands
@@ -53,7 +54,6 @@ from gridshift.api.positions import Positions
 from gridshift.api.reductions import Dims, NotSupported, is_false
 from gridshift.api.registry import reductions
 from gridshift.api.regridding import Regridding
-from gridshift.api.reindex import with_more_attributes
 from gridshift.api.rolling import AlongSeries
 from gridshift.api.shorthands import ArrayShorthands, DatasetShorthands, Shorthands
 from gridshift.api.stacked_index import check_stacks_agree
@@ -273,12 +273,21 @@ class DataArray(Lazy, ArrayShorthands, ArrayValues):
         """The array without some of its coordinates."""
         names = as_names(names(self) if callable(names) else names)
         self._expected("drop", lambda x: x.drop_vars(names, errors=errors))
-        return self._without_coordinates(self.coords.keys() & names)
+        return self._share_with(self._without_coordinates(self.coords.keys() & names))
 
-    def assign_attrs(self, attrs: Mapping[str, Any] | None = None, **by_name: Any) -> DataArray:
-        """The same values with more attributes, such as the `units` that an expression lacks."""
-        given = user_functions.plain_attributes({**(attrs or {}), **by_name})
-        return self._each(lambda variable: with_more_attributes(variable, given))
+    def reset_coords(self, names: Any = None, *, drop: bool = False) -> Any:
+        """A Dataset in which these coordinates are variables, or with `drop` the array without."""
+        if not drop:
+            return self.to_dataset().reset_coords(names)
+        reset = self._as_xarray_does("reset_coords", lambda x: x.reset_coords(names, drop=True))
+        return self._share_with(reset)
+
+    def __setattr__(self, name: str, value: Any) -> None:
+        if name != "name":
+            return super().__setattr__(name, value)
+        renamed = self.rename(value)
+        self._become(renamed)
+        renamed._share_with(self)
 
     def to_dataset(self, dim: str | None = None, *, name: str | None = None) -> Dataset:
         """A Dataset that has only this array, or a variable for each label of `dim`."""
@@ -314,16 +323,31 @@ class Dataset(Lazy, DatasetShorthands):
     _shared: tuple[dict[str, Variable], dict[str, Variable]] | None = None
     """Some `_variables`, and the same with the coordinates that they share."""
 
-    def __init__(self, data_vars: Mapping[Any, DataArray]) -> None:
+    def __init__(
+        self,
+        data_vars: Mapping[Any, Any],
+        coords: Mapping[str, Any] | None = None,
+        attrs: Mapping[str, Any] | None = None,
+    ) -> None:
         _check_names(data_vars)
-        for name, array in data_vars.items():
-            if not isinstance(array, DataArray):
-                raise RequestRefused(
-                    f"cannot name a {type(array).__name__} {name!r}\n"
-                    "  A variable must be one lazy DataArray."
+        lazy = {name: own for name, own in data_vars.items() if isinstance(own, DataArray)}
+        if not lazy:
+            raise RequestRefused("a job needs at least one variable that is a lazy DataArray")
+        self._put_together({name: array._operand(name) for name, array in lazy.items()})
+        if others := _without(data_vars, lazy):
+            for name, own in others.items():  # As in xarray, these may bring labels along.
+                self._become(
+                    self.merge(own.rename(name))
+                    if isinstance(own, xr.DataArray) and name not in self.dims
+                    else self.assign({name: own})
                 )
-        variables = {name: array._operand(name) for name, array in data_vars.items()}
-        self._put_together(variables)
+            self._put_together(
+                {name: self._written[name] for name in data_vars if name in self._written}
+            )
+        if coords:
+            self._become(self.assign_coords(coords))
+        if attrs is not None:
+            self._set_global_attributes(attrs)
 
     @classmethod
     def _of_unjoined(cls, variables: Mapping[str, Variable]) -> Dataset:
@@ -392,7 +416,7 @@ class Dataset(Lazy, DatasetShorthands):
                 return self._coordinate(key)
             if (companion := self._describe().companions.get(key)) is not None:
                 alone = companion.drop_vars(key, errors="ignore").to_dataset()
-                return read_only.coordinates_of(alone.set_coords(key))[key]
+                return views.coordinates_of(alone.set_coords(key), self)[key]
         names = (key,) if isinstance(key, str) else tuple(key)
         if not names or not set(names) <= set(self):
             raise self._lacks(key)
@@ -417,24 +441,73 @@ class Dataset(Lazy, DatasetShorthands):
         return RequestRefused(f"there is no variable {key!r}; choose from {list(self)}")
 
     def assign(self, variables: Mapping[str, Any] | None = None, **by_name: Any) -> Dataset:
-        """The Dataset with more variables. Each is a DataArray, or a function of the Dataset.
+        """The Dataset with more variables: lazy arrays, or anything that xarray takes.
 
-        As in xarray, every function gets the Dataset as it was before the call.
+        As in xarray, a function gets the Dataset as it was before the call.
         """
-        original = self
-        for name, given in {**(variables or {}), **by_name}.items():
-            added = Dataset({name: given(original) if callable(given) else given})
-            self = copy.copy(self)
-            self._put_together(self._written | {name: joins.as_assigned(self, name, added[name])})
+        given = {**(variables or {}), **by_name}
+        given = {name: own(self) if callable(own) else own for name, own in given.items()}
+        _check_names(given)
+        self = copy.copy(self)
+        for name, value in given.items():
+            if name not in self._written and (name in self.dims or name in self.coords):
+                self = self.assign_coords({name: value})
+                continue
+            if not isinstance(value, Lazy):
+                value = self._meeting(value)._with_small(name, value)[name]
+            if not isinstance(value, DataArray):
+                raise RequestRefused(f"cannot assign {name}: a variable must be one DataArray")
+            added = joins.as_assigned(self, name, Dataset({name: value})[name])
+            self._put_together(self._written | {name: added})
             self._unreadable = _without(self._unreadable, [name])
         return self
 
-    def assign_attrs(self, attrs: Mapping[str, Any] | None = None, **by_name: Any) -> Dataset:
-        """The same variables with more global attributes, such as a `title`."""
-        assigned = copy.copy(self)
-        given = user_functions.plain_attributes({**dict(attrs or {}), **by_name}, keeps_time=True)
-        assigned._attributes, assigned._described = {**self.attrs, **given}, None
-        return assigned
+    def _with_small(self, name: str, value: Any) -> Dataset:
+        """The Dataset with a `value` that is in memory, which xarray aligns with the labels."""
+        spare = self.rename({name: f"former {name}"}) if name in self._written else self
+        return spare._as_xarray_does(f"assign {name}", lambda x: x.assign({name: value}))
+
+    def update(self, other: Mapping[str, Any] | Dataset) -> None:
+        """Adds or replaces variables and coordinates in place."""
+        given = dict(other.items())
+        updated = self.assign(given)
+        if isinstance(other, xr.Dataset):
+            lacking = other.coords.keys() - updated.coords.keys()
+            updated = updated.assign_coords({name: other[name] for name in lacking})
+        self._become(updated)
+        for name in self._written:
+            self._stop_sharing(name, *([] if name in given else [[METADATA]]))
+
+    def __setitem__(self, key: Any, value: Any) -> None:
+        if isinstance(key, list) and isinstance(value, Dataset | xr.Dataset):
+            value = [*value.data_vars.values()]
+        if isinstance(key, list) and isinstance(value, list) and len(key) == len(value):
+            return self.update(dict(zip(key, value, strict=True)))
+        if not isinstance(key, str) or callable(value):
+            views.refuse_change()
+        self.update({key: value})
+
+    def merge(self, other: Any, **options: Any) -> Dataset:
+        """`gridshift.merge` of this Dataset and `other`, which may also be a dict of variables."""
+        from gridshift.api.merge import merge
+
+        return merge([self, other], **options)
+
+    def get(self, name: str, default: Any = None) -> Any:
+        """The variable or the coordinate `name`, or else the `default`."""
+        return default if name not in self else self[name]  # noqa: SIM401
+
+    def values(self) -> ValuesView[DataArray]:
+        """The lazy variables."""
+        return self.data_vars.values()
+
+    def map(
+        self, func: Callable[..., Any], keep_attrs: Any = None, args: Any = (), **kwargs: Any
+    ) -> Dataset:
+        """The Dataset of `func(variable, *args, **kwargs)`. It gets each lazy variable here."""
+        results = {name: func(array, *args, **kwargs) for name, array in self.items()}
+        mapped = Dataset(results, attrs={} if is_false(keep_attrs) else self.attrs)
+        return mapped._made_of(self)
 
     def fillna(self, value: Any) -> Self:
         """The elements, with `value` in place of NaN. A variable that `value` lacks is kept."""
@@ -471,6 +544,7 @@ class Dataset(Lazy, DatasetShorthands):
         if errors == "raise" and (unknown := [name for name in others if name not in self]):
             raise self._lacks(unknown)
         kept = self[[name for name in self if name not in names]]._without_coordinates(others)
+        self._share_with(kept)
         kept._unreadable, kept._is_whole = _without(self._unreadable, names), self._is_whole
         return kept
 
@@ -487,14 +561,6 @@ class Dataset(Lazy, DatasetShorthands):
         is_joined = renamed._joined is renamed._written
         renamed._written, renamed._joined = variables, variables if is_joined else None
         return renamed
-
-    def __setitem__(self, name: str, array: DataArray) -> None:
-        if name not in self._written and name in {*self.coords, *self.dims}:
-            raise RequestRefused(f"{name} is a coordinate\n  Use assign_coords.")
-        assigned = self.assign({name: array})
-        self._put_together(assigned._written)
-        self._unreadable = assigned._unreadable
-        self._stop_sharing(name)
 
 
 def _without(by_name: Mapping[str, Any], names: Container[str]) -> dict[str, Any]:

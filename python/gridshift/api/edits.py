@@ -122,6 +122,9 @@ def _new_data(
     if (options.get("zarr_format") or target.zarr_format) != target.zarr_format:
         raise RequestRefused(f"{target.location} has zarr_format={target.zarr_format}")
     options = {**options, "zarr_format": target.zarr_format, "consolidated": None}
+    if lazy._own_encodings():
+        lazy = copy.copy(lazy)
+        lazy._encoded_already = {*Opened.any_store(target.group()).stored}
     plan, _ = lazy._split(options)
     planned, _ = planned_objects(lazy._source, plan)
     if len(StoredResult.groups(planned)) > 1:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import copy
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
 from typing import Any, NoReturn, Self
@@ -68,8 +69,10 @@ class Elementwise(ABC):
 
     def __array__(self, *_: Any, **__: Any) -> NoReturn:
         raise RequestRefused(
-            "a lazy array has no values yet\n  Call compute() first. In an expression, use NumPy's "
-            "ufuncs, gridshift.where and gridshift.cov, and not xarray's functions."
+            "a lazy array has no values yet\n"
+            "  Use NumPy's ufuncs, and gridshift.where and so on in place of xarray's functions.\n"
+            '  Pass any other function to gridshift.apply(func, array, along="time"). A small\n'
+            "  array can go on in xarray after compute()."
         )
 
     def where(self, cond: Any, other: Any = None, drop: bool = False) -> Self:
@@ -85,7 +88,7 @@ class Elementwise(ABC):
         """The elements, raised to `min` and lowered to `max`. NaN stays."""
         if out is not None:
             raise RequestRefused("a lazy array cannot be written to `out`\n  Leave it out.")
-        raised = self if min is None else self._apply("maximum", [self, min])
+        raised = copy.copy(self) if min is None else self._apply("maximum", [self, min])
         return raised if max is None else raised._apply("minimum", [raised, max])
 
     def isnull(self) -> Self:

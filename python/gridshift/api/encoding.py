@@ -7,6 +7,8 @@ from typing import Any
 
 import numpy as np
 
+from gridshift.api.label_notes import earlier_places
+from gridshift.api.logical_plan import Node
 from gridshift.errors import RequestRefused
 
 Encoding = Mapping[Any, Mapping[str, Any]]
@@ -17,6 +19,49 @@ _OF_THE_SOURCE = ("source", "original_shape", "preferred_chunks", "coordinates",
 _SWITCHES = ("fletcher32", "contiguous", "szip", "zstd", "bzip2", "blosc", "filters")
 """The settings that may be given only to turn them off."""
 _BLOSC_SHUFFLES = {0: "noshuffle", 1: "shuffle", 2: "bitshuffle", -1: "shuffle", None: "shuffle"}
+_OF_NETCDF = {"zlib", "complevel", "shuffle", "compression", "compression_opts", "chunksizes"}
+_OF_ZARR = {"chunks", "shards", "compressor", "compressors", "serializer", "fill_value"}
+_KEEP_ENCODING = ("select", "take", "rechunk", "relabel", "concat")
+"""The operators after which a variable of xarray still has its encoding."""
+
+
+def given_for(node: Node, coordinate: str | None = None) -> Mapping[str, Any] | None:
+    """The encoding that the user has set for the values of `node`, or for a `coordinate` of it."""
+    pending, seen = [(node, coordinate)], set()
+    while pending:
+        if (place := pending.pop()) in seen:
+            continue
+        seen.add(place)
+        node, name = place
+        if node.encodings and name in node.encodings:
+            return node.encodings[name]
+        if name is not None:
+            pending += reversed(earlier_places(node, name))
+        elif node.op in _KEEP_ENCODING:
+            pending.append((node.inputs[0], None))
+    return None
+
+
+def shown(node: Node, planned: Mapping[str, Any]) -> Mapping[str, Any]:
+    """The `encoding` of the values of `node`, whose result the engine has `planned` so."""
+    given = given_for(node)
+    if given is not None:
+        return {**chunks_of_source(node), **given}
+    return chunks_of_source(node) | {key: planned[key] for key in planned if key != "coordinates"}
+
+
+def chunks_of_source(node: Node) -> dict[str, Any]:
+    """The `chunks` in the encoding of values that were only selected or renamed."""
+    while node.op in _KEEP_ENCODING:
+        node = node.inputs[0]
+    stored = node.opened.variables[node.fields["variables"][0]] if node.opened else {}
+    return {"chunks": tuple(stored["chunks"])} if stored.get("chunks") else {}
+
+
+def for_format(settings: Mapping[str, Any], is_netcdf: bool) -> dict[str, Any]:
+    """A variable's own encoding, without the keys of the other format, which xarray ignores too."""
+    others = _OF_ZARR if is_netcdf else _OF_NETCDF
+    return {key: value for key, value in settings.items() if key not in others}
 
 
 def in_plan(

@@ -31,6 +31,7 @@ from gridshift.api.request import Unreadable
 from gridshift.api.undecoded import coding_in
 from gridshift.api.user_functions import plain_attributes
 from gridshift.api.variable import Variable
+from gridshift.boundary import warn
 from gridshift.engine.units import size
 from gridshift.errors import GridshiftError, RequestRefused
 from gridshift.icechunk_stores import is_icechunk
@@ -107,7 +108,7 @@ def from_xarray(
         except RequestRefused:
             unreadable[str(key)] = Unreadable(f"its type is {data[key].dtype}")
     for key, own in unreadable.items():
-        warnings.warn(f"leaving out {key}: {own.reason}", stacklevel=3)
+        warn(f"leaving out {key}: {own.reason}")
     unreadable |= lazy._unreadable
     every, attributes = noted | scalars, lazy._attributes
     put_together = lazy._of_unjoined if scalars else lazy._of

@@ -8,15 +8,18 @@ from typing import Any
 import numpy as np
 import xarray as xr
 
-from gridshift.api.alignment import for_arithmetic
+from gridshift.api.alignment import align, for_arithmetic
 from gridshift.api.computation import Computation
 from gridshift.api.dataset import DataArray, Dataset, Lazy, as_lazy
+from gridshift.api.expressions import call
 from gridshift.api.merge import as_dataset
 from gridshift.api.reductions import Dims
 from gridshift.api.request import Merge
 from gridshift.api.statistics import reduce_pair
-from gridshift.api.variable import Aggregate
-from gridshift.errors import RequestRefused
+from gridshift.api.units import QUANTITY, without
+from gridshift.api.user_functions import plain_attributes
+from gridshift.api.variable import Aggregate, Variable
+from gridshift.errors import RequestRefused, UnsupportedArgument
 
 
 def where(cond: Any, x: Any, y: Any) -> Any:
@@ -25,6 +28,49 @@ def where(cond: Any, x: Any, y: Any) -> Any:
         if isinstance(operand, Lazy):
             return operand._apply("where", [cond, x, y])
     raise RequestRefused("none of the operands is lazy\n  Use xarray.where.")
+
+
+def broadcast(*args: Any, exclude: Any = None) -> tuple[Any, ...]:
+    """The lazy and xarray objects, each repeated along the dimensions of all."""
+    if exclude:
+        raise UnsupportedArgument("Gridshift's broadcast takes no exclude\n  Use broadcast_like.")
+    aligned = align(*args, join="outer")
+    dims = dict.fromkeys(dim for array in aligned for dim in array.dims)
+
+    def repeated(array: Any) -> Any:
+        for other in aligned:  # An array of xarray stays small, since its repeats are views.
+            is_eager = not isinstance(array, Lazy) and isinstance(other, Lazy)
+            array = array.broadcast_like(other._template() if is_eager else other)
+        return array.transpose(*dims)
+
+    return tuple(map(repeated, aligned))
+
+
+def full_like(other: Any, fill_value: Any, dtype: Any = None) -> Any:
+    """An array like the lazy `other` that holds only `fill_value`. It has no units."""
+    if not isinstance(other, Lazy):
+        return xr.full_like(other, fill_value, dtype)
+    templates = other._templates_by_name()
+    corner = other._template().isel(dict.fromkeys(other.dims, 0))
+    values = other._expected("fill", lambda _: xr.full_like(corner, fill_value, dtype))
+
+    def filled(name: str, variable: Variable) -> Variable:
+        value = (values[name] if isinstance(other, Dataset) else values).values[()]
+        everywhere = call("logical_or", [call("isnan", [variable]), True])
+        attributes = plain_attributes(without(QUANTITY, templates[name].attrs))
+        return call("where", [everywhere, value, value]).with_quantity(None, attributes)
+
+    return other._changed(filled)
+
+
+def zeros_like(other: Any, dtype: Any = None) -> Any:
+    """`full_like` with 0."""
+    return full_like(other, 0, dtype)
+
+
+def ones_like(other: Any, dtype: Any = None) -> Any:
+    """`full_like` with 1."""
+    return full_like(other, 1, dtype)
 
 
 def cov(

@@ -19,6 +19,7 @@ from gridshift.api.computation import Computation
 from gridshift.api.elementwise import Elementwise
 from gridshift.api.group_numbers import group_runs
 from gridshift.api.indexers import as_names
+from gridshift.api.members import HasMembers, with_members
 from gridshift.api.periods import COMPONENTS, Grouping, given_key, resampling
 from gridshift.api.reductions import Dims, Reductions, missing_attribute
 from gridshift.api.regions import cells_of
@@ -36,6 +37,7 @@ _IN_ANY_ORDER = {"count", "min", "max", *_ONLY_OF_NUMBERS}
 class Groupable(Relabelling, Reductions):
     """The methods that group and reduce a lazy array."""
 
+    @with_members
     def resample(
         self,
         indexer: Mapping[str, Any] | None = None,
@@ -72,6 +74,7 @@ class Groupable(Relabelling, Reductions):
             f'  Group by it, as in groupby(array.{name}.dt.floor("D").rename("day")).'
         )
 
+    @with_members
     def groupby(self, group: Any = None, **groupers: Any) -> GroupBy:
         """Groups one dimension by a key, or by each of a list of keys.
 
@@ -205,7 +208,7 @@ class Groupable(Relabelling, Reductions):
 
 
 @dataclass(frozen=True, eq=False)
-class Resample(Reductions):
+class Resample(HasMembers, Reductions):
     """An array grouped into periods, which a reduction turns into one value each."""
 
     _in_xarray: ClassVar[type] = DataArrayResample

@@ -42,6 +42,11 @@ def note_for(values: np.ndarray) -> str | None:
     return TEXT_WITH_GAPS if others and are_gaps else None
 
 
+def cftime_note(calendar: str) -> str:
+    """The note of dates of cftime in this `calendar`."""
+    return _CFTIME + calendar.lower()
+
+
 def notes_for(coordinates: Mapping[Hashable, AnyVariable]) -> dict[str, str]:
     each = {str(name): note_for(np.asarray(labels.values)) for name, labels in coordinates.items()}
     for name, labels in coordinates.items():
@@ -69,11 +74,11 @@ def _giver_of(node: Node, name: str) -> tuple[Node, str]:
             if known_as in current.opened.variables[current.fields["variables"][0]]["dims"]:
                 return place
             scans.append(place)  # Only the engine knows which auxiliary coordinates a scan has.
-        pending += reversed(_earlier_places(current, known_as))
+        pending += reversed(earlier_places(current, known_as))
     return scans[0] if scans else (node, name)
 
 
-def _earlier_places(node: Node, name: str) -> list[tuple[Node, str]]:
+def earlier_places(node: Node, name: str) -> list[tuple[Node, str]]:
     """The inputs from which `node` may have its coordinate `name`, in xarray's order."""
     fields, inputs = node.fields, list(node.inputs)
     match fields.get("change"):
@@ -108,7 +113,7 @@ def with_noted_labels(result: xr.Dataset, node: Node, distant: Collection[str]) 
             if known_as in giver.label_notes:
                 notes[str(name)] = giver.label_notes[known_as]
             elif giver.opened and (f"{source}/{known_as}" if source else known_as) in distant:
-                notes[str(name)] = _CFTIME + labels.encoding.get("calendar", "standard").lower()
+                notes[str(name)] = cftime_note(labels.encoding.get("calendar", "standard"))
     return as_noted(result, notes)
 
 

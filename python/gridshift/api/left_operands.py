@@ -12,6 +12,7 @@ from typing import Any
 import xarray as xr
 
 from gridshift.api.elementwise import OPERATORS, Elementwise
+from gridshift.errors import RequestRefused
 
 
 def _wrap(xarray_class: type, name: str, function: str) -> None:
@@ -26,8 +27,27 @@ def _wrap(xarray_class: type, name: str, function: str) -> None:
     setattr(xarray_class, name, operator)
 
 
+def _wrap_where(xarray_class: Any) -> None:
+    original = xarray_class.where
+
+    @functools.wraps(original)
+    def where(self: Any, cond: Any, other: Any = xr.core.dtypes.NA, drop: bool = False) -> Any:
+        lazy = [own for own in (cond, other) if isinstance(own, Elementwise)]
+        if not lazy:
+            return original(self, cond, other, drop)
+        if drop:
+            raise RequestRefused("an xarray object drops no labels by a lazy one\n  Compute that.")
+        if other is xr.core.dtypes.NA:
+            return lazy[0]._apply("mask", [self, cond])
+        cond, other = (given(self) if callable(given) else given for given in (cond, other))
+        return lazy[0]._apply("where", [cond, self, other], order=[1, 0, 2])
+
+    xarray_class.where = where
+
+
 def accept_lazy_operands() -> None:
-    """Makes xarray's operators give a lazy result if their right operand is lazy."""
+    """Makes xarray's operators and its method `where` give a lazy result of a lazy operand."""
     for xarray_class in (xr.DataArray, xr.Dataset):
+        _wrap_where(xarray_class)
         for name, function in OPERATORS.items():
             _wrap(xarray_class, f"__{name}__", function)

@@ -57,6 +57,10 @@ class Node:
     """For a scan, what its source was like when it was opened."""
     intervals: Mapping[str, Any] | None = None
     """For the labels of bins, the interval of pandas that each text stands for."""
+    encodings: Mapping[str | None, Mapping[str, Any]] | None = None
+    """The `encoding` that the user has given the values (None) or some coordinates."""
+    has_sorted_levels: bool = False
+    """For the index of a stacked dimension, whether `set_index` has made it, and not `stack`."""
     label_notes: Mapping[str, str] = field(default_factory=dict)
     """For some coordinates, what the engine does not know of them. See `label_notes.py`."""
 

@@ -16,17 +16,17 @@ import numpy as np
 import xarray as xr
 
 from gridshift.api.alignment import check_have_same_units, templates_of, with_common_labels
+from gridshift.api.attributes import attribute_edit
 from gridshift.api.concat import OPTIONS, are_one_variable, check_are_options, concat
 from gridshift.api.dataset import DataArray, Dataset, Lazy, as_lazy
 from gridshift.api.seams import check_leave_no_gap
 from gridshift.api.source import source
 from gridshift.api.time_axis import refusal_for_times
-from gridshift.api.user_functions import plain_attributes
 from gridshift.api.variable import Variable
 from gridshift.errors import RequestRefused
 from gridshift.stores import remote_of
 
-_OF_MERGE = {"compat", "join", "fill_value", "time_gaps"}
+_OF_MERGE = {"compat", "join", "fill_value", "combine_attrs", "time_gaps"}
 _AS_A_SOURCE = {"data_vars": "minimal", "coords": "minimal", "compat": "override", "join": "exact"}
 """The options with which xarray joins files as `source` does."""
 _CONCURRENT_OPENS = 8
@@ -37,6 +37,7 @@ def merge(
     compat: str = "no_conflicts",
     join: str = "outer",
     fill_value: Any = None,
+    combine_attrs: Any = "override",
     *,
     time_gaps: Literal["error", "recurring", "allow"] | None = None,
 ) -> Dataset:
@@ -45,6 +46,7 @@ def merge(
     Variables of one name are combined if they have no cell in common. With `compat="override"`, the
     first is kept. `join` and `fill_value` are those of `align`, and `time_gaps` that of `concat`.
     """
+    objects = [part for own in objects for part in _named(own)]
     given = [as_dataset(part, may_be_eager=True) for part in objects]
     if not any(isinstance(part, Lazy) for part in given):
         raise RequestRefused("none of the objects is a lazy Dataset or DataArray")
@@ -54,14 +56,15 @@ def merge(
     if is_plain:
         check_have_same_units(given)
     aligned = given if is_plain else with_common_labels(given, join, fill_value=fill_value)
-    datasets, variables = [*map(as_lazy, aligned)], {}
+    datasets, variables = [*map(_with_attributes, aligned)], {}
     known: set[Any] = set()
     for at, template in enumerate(templates_of(aligned) if compat == "override" else ()):
         auxiliary = template.coords.keys() - template.dims
-        datasets[at] = datasets[at]._without_coordinates(known & auxiliary)
+        if len(template):
+            datasets[at] = datasets[at]._without_coordinates(known & auxiliary)
         known |= auxiliary
     for name in dict.fromkeys(names):
-        having = [at for at, dataset in enumerate(datasets) if name in dataset._written]
+        having = [at for at, dataset in enumerate(datasets) if name in dataset.keys()]  # noqa: SIM118
         each = [datasets[at]._written[name] for at in having]
         variables[name] = each[0]
         if each[1:] and compat != "override" and not are_one_variable(each, merges_calls=True):
@@ -74,7 +77,40 @@ def merge(
             check_leave_no_gap([given[at][name] for at in having], time_gaps)
             arrays = (datasets[at][name] for at in having)
             variables[name] = functools.reduce(DataArray.combine_first, arrays)._operand(name)
-    return Dataset._of_unjoined(variables)._made_of(*given)
+    merged = Dataset._of_unjoined(variables)._made_of(*given)
+    if combine_attrs == "override" and isinstance(objects[0], Dataset):
+        merged._attributes = objects[0]._attributes
+    elif combine_attrs != "override" or isinstance(objects[0], xr.Dataset):
+        each = [xr.Dataset(attrs=part.attrs) for part in given]
+        attrs = merged._expected(
+            "merge", lambda _: xr.merge(each, combine_attrs=combine_attrs)
+        ).attrs
+        merged = merged._each(Variable.without_attributes) if combine_attrs == "drop" else merged
+        merged._set_global_attributes(attrs)
+    of_xarray = [part for part in aligned if isinstance(part, xr.Dataset)]
+    lacking = {str(name): own for part in of_xarray for name, own in part.coords.variables.items()}
+    lacking = {name: own for name, own in lacking.items() if name not in merged.coords}
+    # A coordinate that a lazy part has too was dropped for a conflict.
+    of_lazy = {name for part in given if isinstance(part, Lazy) and lacking for name in part.coords}
+    lacking = {name: own for name, own in lacking.items() if name not in of_lazy}
+    return merged.assign_coords(lacking) if lacking else merged
+
+
+def _with_attributes(part: Any) -> Any:
+    """A Dataset of xarray as a lazy one, unless it has only coordinates."""
+    if isinstance(part, Lazy) or not len(part):
+        return part
+    return as_lazy(part)._changed(lambda name, own: attribute_edit({}, part[name].attrs)(own))
+
+
+def _named(part: Any) -> list[Any]:
+    """`part`, or if that is a dict the variables in it."""
+    if not isinstance(part, dict):
+        return [part]
+    return [
+        own.rename(name) if isinstance(own, DataArray) else xr.Dataset({name: own})
+        for name, own in part.items()
+    ]
 
 
 def _overlap(indexes: Sequence[Any]) -> bool:
@@ -280,10 +316,4 @@ def _as_list(items: Any) -> list[Any]:
 
 def _merged(parts: Sequence[Any], options: Mapping[str, Any]) -> Dataset:
     """`merge` with the `options` of `concat`, of which `data_vars` and `coords` do not apply."""
-    merged = merge(parts, **{key: options[key] for key in options.keys() & _OF_MERGE})
-    if (way := options.get("combine_attrs", "override")) != "override":
-        each = [xr.Dataset(attrs=as_dataset(part, may_be_eager=True).attrs) for part in parts]
-        attributes = merged._expected("merge", lambda _: xr.merge(each, combine_attrs=way)).attrs
-        merged = merged._each(Variable.without_attributes) if way == "drop" else merged
-        merged._attributes, merged._described = plain_attributes(attributes), None
-    return merged
+    return merge(parts, **{key: options[key] for key in options.keys() & _OF_MERGE})

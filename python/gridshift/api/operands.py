@@ -6,7 +6,6 @@ import base64
 import contextlib
 import hashlib
 import itertools
-import warnings
 import zlib
 from collections.abc import Callable, Hashable, Mapping
 from dataclasses import replace
@@ -17,6 +16,7 @@ import numpy as np
 from gridshift.api import label_notes
 from gridshift.api.logical_plan import Node
 from gridshift.api.variable import DUMMY_DIM, Variable
+from gridshift.boundary import warn
 from gridshift.bounds import Bounds
 from gridshift.errors import RequestRefused
 from gridshift.plain import AnyVariable, PlainVariable
@@ -33,6 +33,11 @@ _MAX_TEXT_BYTES = 5 << 20
 _MAX_SENT_BYTES = 128 << 10
 """Larger values are attached: they are stored with the job, and not sent in its request."""
 _ATTACHED_CHUNK_BYTES = 512 << 10
+_ABOUT_STORED_VALUES = {
+    *("_FillValue", "missing_value", "scale_factor", "add_offset"),
+    *("actual_range", "valid_range", "valid_min", "valid_max"),
+}
+"""The attributes that need not hold for labels that are sent."""
 _TYPES = frozenset(
     [*(f"{kind}int{bits}" for kind in ("", "u") for bits in (8, 16, 32, 64)), "bool"]
 ) | {"float16", "float32", "float64"}
@@ -94,7 +99,7 @@ def holding(name: str, coordinate: AnyVariable, bounds: Bounds | None = None) ->
     if bounds and bounds.pairs.size <= _MAX_ELEMENTS:
         return _holding_bounds(name, coordinate, bounds)
     if bounds:
-        warnings.warn(f"leaving out {bounds.name!r}: it is too large to be sent", stacklevel=2)
+        warn(f"leaving out {bounds.name!r}: it is too large to be sent")
     zeros = PlainVariable(coordinate.dims, np.broadcast_to(False, coordinate.shape))
     advice = "Assign it to the result."
     return _literal(zeros, {name: coordinate}, f"the coordinate {name}", advice).squeezed(
@@ -182,11 +187,22 @@ def _labels(name: Hashable, coordinate: AnyVariable) -> dict[str, Any]:
             ]
         }
     check_labels_are_alike(coordinate)
-    attributes = {key: value for key, value in coordinate.attrs.items() if isinstance(value, str)}
+    attributes = {
+        key: value if isinstance(value, str) else np.asarray(value).tolist()
+        for key, value in coordinate.attrs.items()
+        if isinstance(value, str) or (key not in _ABOUT_STORED_VALUES and _are_numbers(value))
+    }
     if values.dtype.name in _TYPES:
         return _numbers(values, attributes)
     numbers, coding = _encoded(name, coordinate)
     return _numbers(numbers, attributes | coding)
+
+
+def _are_numbers(value: Any) -> bool:
+    """Whether an attribute's `value` is a number that JSON has, or a list of those."""
+    each = value if isinstance(value, list | tuple | np.ndarray) and np.iterable(value) else [value]
+    is_number = (isinstance(own, int | float | np.integer | np.floating) for own in each)
+    return all(is_number) and bool(np.isfinite(np.asarray(each, float)).all())
 
 
 def encodable(values: np.ndarray) -> np.ndarray:

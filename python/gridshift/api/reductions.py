@@ -10,11 +10,13 @@ from types import EllipsisType, MethodType
 from typing import Any, ClassVar, TypeAlias, TypedDict, Unpack
 
 import numpy as np
+import xarray as xr
 
 from gridshift.api.computation import Computation
 from gridshift.api.registry import ParameterSpec, ReductionSpec, parse_call, reductions
 from gridshift.api.variable import Aggregate
-from gridshift.errors import RequestRefused
+from gridshift.boundary import check_arguments, entry
+from gridshift.errors import RequestRefused, UnsupportedArgument
 
 Dims: TypeAlias = str | Iterable[str] | EllipsisType | None
 """Dimensions to reduce. None is all of them, or after `resample` the resampled one."""
@@ -47,7 +49,9 @@ def missing_attribute(lazy: object, name: str, in_xarray: type) -> AttributeErro
     if not name.startswith("_") and hasattr(in_xarray, name):
         return NotSupported(
             f"xarray's {name} is not supported on a lazy {type(lazy).__name__}\n"
-            "  Call compute() or to_zarr() on what comes before it, and go on with that in xarray."
+            "  If it treats each series or map by itself, run it on tiles, as in\n"
+            f'  gridshift.apply(lambda x: x.{name}(...), array, along="time"). A small array can '
+            "go on in xarray after compute()."
         )
     return AttributeError(f"{type(lazy).__name__!r} object has no attribute {name!r}")
 
@@ -64,7 +68,7 @@ class Reductions(ABC):
     def __getattr__(self, name: str) -> Any:
         # `copy` and notebooks probe for private names, for which the engine need not be asked.
         if not name.startswith("_") and name in reductions():
-            return MethodType(_method_of(reductions()[name]), self)
+            return MethodType(entry(_method_of(reductions()[name])), self)
         raise missing_attribute(self, name, self._in_xarray)
 
     def __dir__(self) -> list[str]:
@@ -93,7 +97,7 @@ class Reductions(ABC):
 def _aggregate(calls: Iterable[str], keywords: Keywords, method: str = "linear") -> Aggregate:
     """`method` and `ddof` go to each of the `calls` that takes them and has none of its own."""
     if unknown := keywords.keys() - Keywords.__annotations__.keys():
-        raise TypeError(f"a reduction takes no keyword {min(unknown)!r}")
+        raise UnsupportedArgument(f"a reduction takes no keyword {min(unknown)!r}")
     if not method:
         raise RequestRefused(f"method must name a method of numpy.quantile, and is {method!r}")
     functions: list[dict[str, Any]] = [
@@ -117,9 +121,10 @@ def _method_of(spec: ReductionSpec) -> Callable[..., Computation]:
     signature = _signature_of(spec)
 
     def reduce(*args: Any, **kwargs: Any) -> Computation:
-        given = signature.bind(*args, **kwargs).arguments
+        given = check_arguments(reduce, *args, **kwargs)
         array: Reductions = given.pop("self")
         dim, keywords = given.pop("dim", None), given.pop("keywords", {})
+        dim = _dims_as_numpy_gives_them(array, dim, keywords)
         if spec.gives_label and is_false(keywords.get("skipna")):
             raise RequestRefused(
                 f"{spec.name} always skips missing values\n"
@@ -138,6 +143,19 @@ def _method_of(spec: ReductionSpec) -> Callable[..., Computation]:
     reduce.__doc__ = "\n\n".join([spec.help, *described])
     vars(reduce)["__signature__"] = signature
     return reduce
+
+
+def _dims_as_numpy_gives_them(array: Any, dim: Dims, keywords: dict[str, Any]) -> Dims:
+    """Takes out of `keywords` what a call such as `np.mean(x, axis=0)` passes to the method."""
+    for name in ("axis", "dtype", "out"):
+        if keywords.get(name) is None:
+            keywords.pop(name, None)
+    if "axis" not in keywords or dim is not None or array._in_xarray is not xr.DataArray:
+        return dim
+    axes = np.atleast_1d(keywords.pop("axis"))
+    if axes.dtype.kind != "i" or not all(-array.ndim <= axis < array.ndim for axis in axes):
+        raise RequestRefused(f"axis must count among the dimensions {array.dims}")
+    return [array.dims[axis] for axis in axes]
 
 
 def _signature_of(spec: ReductionSpec) -> Signature:

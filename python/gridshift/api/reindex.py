@@ -13,12 +13,10 @@ import numpy as np
 import xarray as xr
 
 from gridshift.api import cell_bounds
-from gridshift.api.computation import VALID_RANGE, template_of
+from gridshift.api.assignment import Assignment
 from gridshift.api.expressions import call
-from gridshift.api.logical_plan import with_all_inputs
 from gridshift.api.missing_files import are_numbers_or_dates, guards, long_steps_around
 from gridshift.api.operands import literal
-from gridshift.api.relabel import Relabelling
 from gridshift.api.selected import numbered, position_name
 from gridshift.api.stacked_index import check_stacks_agree
 from gridshift.api.take import Take
@@ -38,7 +36,7 @@ class DoubtfulLabels(RequestRefused):
     """Labels that xarray would align, and that may not mean what they seem to."""
 
 
-class Reindexing(Relabelling):
+class Reindexing(Assignment):
     """The methods that Datasets and DataArrays share."""
 
     def reindex(
@@ -324,20 +322,6 @@ def with_attributes_of(
     """`changed`, with the units and the other `attributes` that its `original` has."""
     others = {key: value for key, value in attributes.items() if key not in _OF_QUANTITY}
     return changed.with_quantity(original, plain_attributes(others))
-
-
-def with_more_attributes(variable: Variable, attributes: Mapping[str, Any]) -> Variable:
-    """`variable` with these plain `attributes`, but for a valid range that is that of a source.
-
-    That describes the numbers which the source stores, and may not fit what is made of them.
-    """
-    added, nodes = dict(attributes), with_all_inputs([variable.node])
-    for scan in (node for node in nodes if node.opened and added.keys() & VALID_RANGE):
-        stored = plain_attributes(template_of(Variable(variable.source, scan, "", ())).attrs)
-        for key in added.keys() & VALID_RANGE:
-            if added[key] == stored.get(key):
-                del added[key]
-    return variable.relabel({"attributes": added})
 
 
 def are_same(ours: xr.Variable, theirs: xr.Variable) -> bool:

@@ -9,7 +9,7 @@ from typing import Any, Literal, NamedTuple, Self, TypedDict
 
 import xarray as xr
 
-from gridshift.api import chains, logical_plan, undecoded
+from gridshift.api import chains, encoding, logical_plan, undecoded
 from gridshift.api.encoding import Encoding, in_plan
 from gridshift.api.intervals import with_intervals
 from gridshift.api.label_notes import TEXT_WITH_GAPS, note_of, with_noted_labels
@@ -113,6 +113,8 @@ class Request(Schema):
     """The global attributes of the result, unless they are those of the source."""
     _unreadable: Mapping[str, Unreadable] = MappingProxyType({})
     """While there is any, the request is refused."""
+    _encoded_already: Collection[str] = ()
+    """The arrays that an edit finds in its store. As in xarray, they keep their encoding there."""
     _is_whole = False
     """Whether this comes from a source's Dataset, with no selection of variables."""
 
@@ -303,7 +305,22 @@ class Request(Schema):
                     variable, coding, array.dtype
                 )
         by_place = {"/".join(self._place(path)).strip("/"): own for path, own in encodings.items()}
+        for place, own in self._own_encodings().items():
+            if place not in (options.get("encoding") or {}) and place not in self._encoded_already:
+                by_place[place] = encoding.for_format(own, is_netcdf) | by_place.get(place, {})
         return stored._split_undecoded(options, requires_units, is_netcdf, by_place)
+
+    def _own_encodings(self) -> dict[str, Mapping[str, Any]]:
+        """The encodings that the user has set in place, by the paths of arrays in the result."""
+        found: dict[str, Mapping[str, Any]] = {}
+        for path, variable in self._written.items():
+            if not any(own.encodings for own in logical_plan.with_all_inputs([variable.node])):
+                continue
+            group, name = self._place(path)
+            for key in [None, *map(str, self._describe().parts[path].coords)]:
+                if settings := encoding.given_for(variable.node, key):
+                    found[f"{group}/{key or name}".strip("/")] = settings
+        return found
 
     def _check_has_all_labels(self, path: str, dim: str) -> None:
         if self._describe().parts[path][dim].isnull().any():

@@ -9,12 +9,12 @@ from __future__ import annotations
 import html
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Hashable, Mapping, Sequence
-from typing import Any
+from types import MappingProxyType
+from typing import Any, cast
 
 import numpy as np
 import xarray as xr
 
-from gridshift.api import read_only
 from gridshift.engine.units import size
 from gridshift.errors import GridshiftError, RequestRefused
 from gridshift.escape import escape
@@ -31,8 +31,8 @@ class Schema(ABC):
 
     @property
     def coords(self) -> Any:
-        """The coordinates, as `xarray.Coordinates`. `assign_coords` changes them."""
-        return read_only.coordinates_of(self._template())
+        """The coordinates, as `xarray.Coordinates`."""
+        return self._template().copy(deep=False).coords
 
     @property
     def indexes(self) -> Any:
@@ -41,8 +41,8 @@ class Schema(ABC):
 
     @property
     def attrs(self) -> dict[str, Any]:
-        """The attributes that the result will have. `assign_attrs` changes those of an array."""
-        return read_only.ReadOnlyAttributes(self._template().attrs)
+        """The attributes that the result will have."""
+        return cast(dict[str, Any], MappingProxyType(self._template().attrs))
 
     @property
     def nbytes(self) -> int:
@@ -51,7 +51,7 @@ class Schema(ABC):
 
     def __setattr__(self, name: str, value: Any) -> None:
         if not name.startswith("_"):
-            read_only.refuse_change()
+            raise RequestRefused(f"{name} cannot be set in place\n  Set it on an earlier step.")
         super().__setattr__(name, value)
 
     def __repr__(self) -> str:

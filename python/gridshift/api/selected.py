@@ -4,7 +4,7 @@ only the coordinates (journal 135)."""
 from __future__ import annotations
 
 from collections.abc import Callable, Hashable, Mapping
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
@@ -35,11 +35,7 @@ class TakeArrays:
         flat, zeros = " and ".join(sizes), xr.Variable(sizes, np.zeros([*sizes.values()], int))
         lists = {dim: (zeros + at).values.ravel() for dim, at in positions.items()}
         taken = Take(flat, lists).of(variable)
-        if len(sizes) > 1:
-            split = (new for dim in taken.dims for new in (sizes if dim == flat else [dim]))
-            change = {"split": {"dim": flat, "into": [*sizes.items()]}}
-            taken = replace(taken.relabel(change), dims=tuple(split))
-        return taken.transposed([*dims])
+        return (taken.split(flat, sizes) if len(sizes) > 1 else taken).transposed([*dims])
 
 
 @dataclass(frozen=True)

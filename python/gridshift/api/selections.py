@@ -60,6 +60,8 @@ class Selections(InPlace, MeetingLabels, Elementwise):
         latitudes descend. DataArrays of xarray along common dimensions select points.
         """
         chosen = {**(indexers or {}), **by_name}
+        if not chosen:
+            return copy.copy(self)
         scalars = self._scalars_of(chosen)
         for name in [name for name in chosen if name not in self.dims and name in self.coords]:
             self = self._sel_by_auxiliary(name, chosen.pop(name), method, tolerance, drop)
@@ -178,7 +180,7 @@ class Selections(InPlace, MeetingLabels, Elementwise):
             node = variable.node.then("rechunk", chunks=fitting) if fitting else variable.node
             return replace(variable, node=node)
 
-        return self._each(rechunk) if rules else self
+        return self._each(rechunk) if rules else copy.copy(self)
 
     def _indexed(
         self, select: Callable[[Any], Any], indexers: Mapping[str, Any], drop: bool

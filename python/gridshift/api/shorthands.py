@@ -11,6 +11,7 @@ import numpy as np
 import xarray as xr
 
 from gridshift.api.alignment import for_arithmetic
+from gridshift.api.bookkeeping import of_xarray
 from gridshift.api.combining import Combining
 from gridshift.api.expressions import call
 from gridshift.api.grouping import Groupable
@@ -84,13 +85,6 @@ class Shorthands(Combining, Groupable):
             lambda eager: eager.thin(indexers, **by_name), by_name or self.dims, read=()
         )
 
-    def reset_coords(self, names: Any = None, *, drop: bool = False) -> Self:
-        """The same values without these coordinates, or all that are no index. It needs `drop`."""
-        if not drop:
-            raise RequestRefused("a coordinate cannot become a variable\n  Pass drop=True.")
-        expected = self._expected("reset", lambda x: x.reset_coords(names, drop=True))
-        return self._without_coordinates(self.coords.keys() - expected.coords.keys())
-
     def roll(
         self, shifts: Mapping[str, int] | None = None, roll_coords: bool = False, **by_name: int
     ) -> Self:
@@ -98,13 +92,13 @@ class Shorthands(Combining, Groupable):
         for dim, shift in {**(shifts or {}), **by_name}.items():
             positions = np.roll(self._positions(dim), shift)
             self = self.isel({dim: positions}) if roll_coords else self._moved(dim, positions)
-        return self
+        return self.copy()
 
     def shift(
         self, shifts: Mapping[str, int] | None = None, fill_value: Any = None, **by_name: int
     ) -> Self:
         """Moves the elements towards later labels, and fills in NaN or `fill_value`."""
-        shifted, templates = self, self._templates_by_name()
+        shifted, templates = self.copy(), self._templates_by_name()
         fill_value = self._in_own_types(fill_value)
         for dim, shift in {**(shifts or {}), **by_name}.items():
             wanted = self._positions(dim) - shift
@@ -207,18 +201,13 @@ class ArrayShorthands(Shorthands):
 class DatasetShorthands(Shorthands):
     """The shorthands that only Datasets have."""
 
-    def rename_vars(self, name_dict: Mapping[str, str] | None = None, **by_name: str) -> Self:
-        """The Dataset with other names for variables, and for coordinates that are no index."""
-        names = {**(name_dict or {}), **by_name}
-        if dims := names.keys() & self.dims:
-            raise RequestRefused(f"{min(dims)} is a dimension\n  Use rename or rename_dims.")
-        renamed: Self = self.rename(names)
-        return renamed
-
-    def rename_dims(self, dims_dict: Mapping[str, str] | None = None, **by_name: str) -> Self:
-        """The Dataset with other names for dimensions. Their coordinates keep theirs."""
-        self._expected("rename", lambda x: x.rename_dims(dims_dict, **by_name))
-        return self.swap_dims(dims_dict, **by_name)
+    rename_vars = of_xarray("rename_vars", "Gives variables and coordinates other names.")
+    rename_dims = of_xarray(
+        "rename_dims", "Renames dimensions. Their coordinates keep their names."
+    )
+    set_coords = of_xarray("set_coords", "Makes coordinates of variables.")
+    reset_coords = of_xarray("reset_coords", "Makes variables of coordinates, or drops those.")
+    filter_by_attrs = of_xarray("filter_by_attrs", "The variables that have these attributes.")
 
     def drop_dims(self, drop_dims: Any, *, errors: str = "raise") -> Self:
         """The Dataset without the variables and the coordinates that have these dimensions."""

@@ -2,26 +2,26 @@
 
 from __future__ import annotations
 
-import warnings
 from collections.abc import Iterable
 from functools import partial
 from typing import (
     Any,
     Literal,
-    TypedDict,
-    Unpack,
+    cast,
     overload,
 )
 
 import xarray as xr
 
 from gridshift import icechunk_stores
+from gridshift.api import opening
 from gridshift.api.dataset import DataArray, Dataset
 from gridshift.api.from_xarray import from_xarray
 from gridshift.api.logical_plan import Node, Opened
 from gridshift.api.old_results import check_is_not_old
 from gridshift.api.request import Unreadable
 from gridshift.api.variable import Variable
+from gridshift.boundary import warn
 from gridshift.errors import RequestRefused
 from gridshift.escape import escape
 from gridshift.locations import Location, absolute, as_one
@@ -30,24 +30,10 @@ from gridshift.stores import Address, StorageOptions, of_source
 from gridshift.wording import in_pythons_words
 
 
-class SourceOptions(TypedDict, total=False):
-    """The keywords of `source`."""
-
-    group: str | None
-    absent_chunks: Literal["error", "fill"]
-    valid_range: Literal["error", "apply", "ignore"]
-    extra_bytes: Literal["error", "padding"]
-    old_result: Literal["error", "checked"]
-    time_gaps: Literal["error", "recurring", "allow"]
-    time_overlaps: Literal["error", "allow"]
-    storage_options: StorageOptions
-    temp_store: Location | None
-
-
 @overload
-def source(location: xr.DataArray, **options: Unpack[SourceOptions]) -> DataArray: ...
+def source(location: xr.DataArray, **options: Any) -> DataArray: ...
 @overload
-def source(location: Any, **options: Unpack[SourceOptions]) -> Dataset: ...
+def source(location: Any, **options: Any) -> Dataset: ...
 def source(
     location: Location | Iterable[Location] | xr.Dataset | xr.DataArray,
     *,
@@ -60,6 +46,7 @@ def source(
     time_overlaps: Literal["error", "allow"] = "error",
     storage_options: StorageOptions = None,
     temp_store: Location | None = None,
+    **of_xarray: Any,
 ) -> Dataset | DataArray:
     """Describes an archive of Zarr, Icechunk, NetCDF, GRIB or Kerchunk, from its metadata alone.
 
@@ -96,7 +83,11 @@ def source(
         that this call's job starts get the latter: those of a running cluster have their own.
     temp_store
         A folder or bucket for that copy, which the nodes can read. By default the system's own.
+    of_xarray
+        The keywords of `xarray.open_dataset`. `drop_variables` and `use_cftime` are honoured,
+        `chunks` and the like have no effect, and those that turn decoding off are refused.
     """
+    honoured = opening.checked(of_xarray)
     if valid_range not in ("error", "apply", "ignore"):
         raise RequestRefused(f'valid_range is "error", "apply" or "ignore", not {valid_range!r}')
     if extra_bytes not in ("error", "padding"):
@@ -112,6 +103,8 @@ def source(
             check_is_not_old(location)
         if group:
             raise RequestRefused("an xarray object has no groups\n  Open that group with xarray.")
+        if of_xarray:
+            raise RequestRefused(f"an xarray object is open already, and takes no {min(of_xarray)}")
         if valid_range == "apply":
             raise RequestRefused(
                 "an xarray object gives the values that it shows, whatever its valid range\n"
@@ -142,10 +135,10 @@ def source(
         "describe", address, no_dates=True, time_overlaps=time_overlaps, extra_bytes=padding
     )
     for warning in described["warnings"]:
-        warnings.warn(escape(warning), stacklevel=2)
+        warn(escape(warning))
     left_out = {name: in_pythons_words(reason) for name, reason in described["left_out"].items()}
     for name, reason in left_out.items():
-        warnings.warn(escape(f"leaving out {name}: {reason}"), stacklevel=2)
+        warn(escape(f"leaving out {name}: {reason}"))
     dims = {name: variable["dims"] for name, variable in described["variables"].items()}
     if not dims and (reasons := list(left_out.values())):
         raise RequestRefused(f"no variable of {address} can be read: {reasons[0]}")
@@ -172,4 +165,22 @@ def source(
         name: Unreadable(reason, text_dims.get(name, ())) for name, reason in left_out.items()
     }
     dataset._is_whole = True
-    return dataset
+    return opening.as_opened(dataset, **honoured)
+
+
+def open_dataset(filename_or_obj: Any, **options: Any) -> Dataset:
+    """`source`, under xarray's name."""
+    return cast(Dataset, source(filename_or_obj, **options))
+
+
+def open_zarr(store: Any, group: str | None = None, **options: Any) -> Dataset:
+    """`source`, under xarray's name."""
+    return open_dataset(store, group=group, **options)
+
+
+def open_dataarray(filename_or_obj: Any, **options: Any) -> DataArray:
+    """The only variable of a `source`."""
+    dataset = open_dataset(filename_or_obj, **options)
+    if len(dataset) != 1:
+        raise RequestRefused(f"there are several variables: {list(dataset)}\n  Use open_dataset.")
+    return dataset[next(iter(dataset))]

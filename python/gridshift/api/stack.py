@@ -34,13 +34,13 @@ class Stacking(Reindexing):
         """
         for new, old in {**(dim or {}), **by_name}.items():
             self = self._stacked(new, old, create_index)
-        return self
+        return self.copy()
 
     def unstack(self, dim: Any = None, *, fill_value: Any = None) -> Self:
         """Undoes `stack`. A cell that has been left out since gets NaN or `fill_value`."""
         for name in as_names(dim or [*filter(self._levels_of, self.dims)]):
             self = self._unstacked(name, fill_value)
-        return self
+        return self.copy()
 
     @functools.wraps(Reindexing.compute)
     def compute(self, **options: Any) -> Any:

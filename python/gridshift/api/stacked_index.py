@@ -33,11 +33,16 @@ def with_stacked_index(like: Any, dim: str, variables: Iterable[Variable]) -> An
     for stack, later_names in _stacks_of([variable.node for variable in having], dim):
         before = template_of(Variable(having[0].source, stack, "", ()))
         for old, new in later_names.items():  # As in pandas, joined levels that differ are sorted.
-            once[new] = once.get(new, level := before[old].to_index()).union(level)
+            level = before[old].to_index()
+            level = level.unique().sort_values() if stack.has_sorted_levels else level
+            once[new] = once.get(new, level).union(level)
     levels = [once[name].append(labels[name]).unique() for name in labels]
     codes = [*map(pd.Index.get_indexer, levels, labels.values())]
     index = pd.MultiIndex(levels, codes, names=[*labels])
-    return like.drop_vars(labels).assign_coords(xr.Coordinates.from_pandas_multiindex(index, dim))
+    coordinates = xr.Coordinates.from_pandas_multiindex(index, dim)
+    for name in labels:
+        coordinates.variables[name].attrs = like[name].attrs
+    return like.drop_vars(labels).assign_coords(coordinates)
 
 
 def check_stacks_agree(variables: Iterable[Variable], excluded: Collection[str] = ()) -> None:

@@ -13,6 +13,7 @@ from gridshift.api.expressions import call
 from gridshift.api.operands import literal
 from gridshift.api.reductions import Dims, is_false, missing_attribute
 from gridshift.api.variable import DUMMY_DIM, Aggregate, Variable, in_one_source
+from gridshift.boundary import with_entries
 from gridshift.errors import RequestRefused
 
 LazyT = TypeVar("LazyT")
@@ -113,6 +114,7 @@ Statistic = Callable[[Variable, Variable, Aggregate], Variable]
 
 
 @dataclass(frozen=True)
+@with_entries
 class Weighted(Generic[LazyT]):
     """An array with a weight for each element, which a reduction applies."""
 

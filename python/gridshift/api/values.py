@@ -9,6 +9,7 @@ import numpy as np
 
 from gridshift.api.relabel import Relabelling
 from gridshift.api.schema import ArraySchema
+from gridshift.api.views import refuse_change
 from gridshift.errors import RequestRefused
 
 
@@ -118,3 +119,5 @@ class _ByLabel:
         elif not isinstance(key, Mapping):
             raise RequestRefused('a Dataset\'s loc takes a dictionary, as in loc[{"time": "2019"}]')
         return self._lazy.sel(key)
+
+    __setitem__ = refuse_change

@@ -139,6 +139,11 @@ class Variable:
         """The same values, repeated along a new first dimension."""
         return replace(self.relabel({"expand": {"dim": dim, "size": size}}), dims=(dim, *self.dims))
 
+    def split(self, dim: str, sizes: Mapping[str, int]) -> Variable:
+        """The same values with new dimensions of these `sizes` in place of `dim`."""
+        dims = tuple(new for own in self.dims for new in (sizes if own == dim else [own]))
+        return replace(self.relabel({"split": {"dim": dim, "into": [*sizes.items()]}}), dims=dims)
+
     def with_coordinates(self, names: Collection[str], of: Variable) -> Variable:
         """The same values with some coordinates `of` another array, which is not computed."""
         return self.relabel({"assign": list(names)}, of) if names else self

@@ -24,7 +24,7 @@ from gridshift.climate.percentiles import (
 )
 from gridshift.climate.periods import Periods
 from gridshift.climate.units import from_celsius, kelvins_in_a_degree, millimetres, weak
-from gridshift.errors import RequestRefused
+from gridshift.errors import RequestRefused, UnsupportedArgument
 
 _SPELL_DAYS = 6
 _WET_MM = 1.0
@@ -49,7 +49,7 @@ class PercentileOptions(Options, total=False):
 
 def _periods(daily: DataArray, options: Options) -> Periods:
     if unknown := options.keys() - Options.__annotations__.keys():
-        raise TypeError(f"this index takes no keyword {min(unknown)!r}")
+        raise UnsupportedArgument(f"this index takes no keyword {min(unknown)!r}")
     return Periods(daily, options.get("freq", "YS"), options.get("skipna", False))
 
 

@@ -13,6 +13,7 @@ import xarray as xr
 from zarr.abc.store import Store
 
 from gridshift import engine
+from gridshift.boundary import warn
 from gridshift.edit.meaning import has_same_values
 from gridshift.edit.opened import Opened
 from gridshift.edit.patch import DOCUMENTS, names_in, read_document
@@ -33,7 +34,7 @@ def consolidate_above(location: str) -> None:
     except GridshiftError as error:
         problems = [f"consolidated metadata above {location} may be outdated: {error}"]
     for problem in problems:
-        warnings.warn(escape(problem), stacklevel=5)
+        warn(escape(problem))
 
 
 def check_inherited_labels(

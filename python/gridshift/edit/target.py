@@ -18,6 +18,7 @@ import xarray as xr
 from zarr.abc.store import Store
 
 from gridshift import backend, engine
+from gridshift.boundary import warn
 from gridshift.edit.groups import consolidate_above
 from gridshift.edit.history import mark_for_unmarked
 from gridshift.edit.patch import Patch, read_document
@@ -79,11 +80,10 @@ class Target:
         target = target.changed(give_up, "gridshift: recover an edit")
         where = re.search(r"\(edit \w+ of (.*)\) in (\[.*?\])", unfinished.line)
         if values == "mixed" and where and not unfinished.append:
-            warnings.warn(
+            warn(
                 f"an interrupted write of {where[2]} at {where[1]} was given up, since another "
                 f"program has written to {location}. Only some of its values may be there: check "
-                "them, or write them again.",
-                stacklevel=2,
+                "them, or write them again."
             )
         return target
 

@@ -10,7 +10,6 @@ import re
 import secrets
 import tempfile
 import time
-import warnings
 from collections.abc import Callable, Collection, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -22,6 +21,7 @@ from zarr.core.buffer import default_buffer_prototype
 from zarr.core.sync import collect_aiterator, sync
 
 from gridshift import engine, stores
+from gridshift.boundary import warn
 from gridshift.edit import history
 from gridshift.edit.groups import (
     check_groups_stay_aligned,
@@ -175,10 +175,9 @@ def _busy(target: Target) -> DestinationInUse:
 def _reopened(before: Target) -> Target:
     target = Target.open(before.location)
     if before.version is not None and target.version is None and target.store is not None:
-        warnings.warn(
+        warn(
             f"another program has changed {target.location}, so it is an ordinary Zarr store "
-            "from now on: open it with xarray. Gridshift can still append to it.",
-            stacklevel=7,
+            "from now on: open it with xarray. Gridshift can still append to it."
         )
     return target
 

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import warnings
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
 from typing import Protocol
@@ -10,6 +9,7 @@ from typing import Protocol
 import xarray as xr
 
 from gridshift import engine
+from gridshift.boundary import warn
 from gridshift.engine import Command, Report
 from gridshift.engine.interface import Opener
 from gridshift.engine.progress import progress_bar
@@ -74,7 +74,7 @@ class Job(ABC):
         # A command may run several jobs, of which the last writes the result.
         self.id = status.id
         for warning in status.warnings:
-            warnings.warn(escape(warning), stacklevel=3)
+            warn(escape(warning))
         if status.state == "cancelled":
             cancelled = Failure("cancelled", "the job was cancelled")
             raise JobCancelled.of(status.failure or cancelled)

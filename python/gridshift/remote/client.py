@@ -4,12 +4,12 @@ from __future__ import annotations
 
 import os
 from collections.abc import Iterable
-from typing import Any, Unpack
+from typing import Any
 
 from gridshift import backend, manage
 from gridshift.api.dataset import Dataset
 from gridshift.api.merge import open_mfdataset
-from gridshift.api.source import SourceOptions, source
+from gridshift.api.source import source
 from gridshift.client import Client
 from gridshift.engine import choice
 from gridshift.engine.clusters import NamedCluster
@@ -68,9 +68,7 @@ class RemoteClient(Client):
         NamedCluster.__init__(self, str(remote), temp_store=None)
         self.remote = remote
 
-    def source(
-        self, location: Location | Iterable[Location], **options: Unpack[SourceOptions]
-    ) -> Dataset:
+    def source(self, location: Location | Iterable[Location], **options: Any) -> Dataset:
         """As `gridshift.source`, for an archive that the cluster can read."""
         dataset: Dataset = source(self._located(location), **options)
         return dataset

@@ -3,9 +3,9 @@
 from __future__ import annotations
 
 import textwrap
-import warnings
 from collections.abc import Callable
 
+from gridshift.boundary import warn
 from gridshift.engine import Report
 from gridshift.errors import IncompleteResult
 
@@ -18,7 +18,7 @@ def check_report(
     `is_edited` tells whether an unfinished update is an append or a region write.
     """
     for warning in report["warnings"]:
-        warnings.warn(f"{location}: {warning}", stacklevel=2)
+        warn(f"{location}: {warning}")
     if report["complete"] or partial:
         return
     if report.get("unfinished_update"):

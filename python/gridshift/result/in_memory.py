@@ -5,7 +5,6 @@ from __future__ import annotations
 import base64
 import json
 import time
-import warnings
 from collections.abc import Mapping, Sequence
 from typing import Any
 
@@ -14,6 +13,7 @@ import xarray as xr
 import zarr
 from zarr.storage import StorePath
 
+from gridshift.boundary import warn
 from gridshift.coordinate_chunks import coordinate_numbers
 from gridshift.engine import Report
 from gridshift.engine.progress import progress_bar
@@ -58,13 +58,13 @@ def computed(
     except EngineEnded:
         return None  # A job finds the input that crashes its readers.
     for warning in report["warnings"]:
-        warnings.warn(escape(warning), stacklevel=4)
+        warn(escape(warning))
     return opened({key: base64.b64decode(text) for key, text in report["objects"].items()}, arrays)
 
 
 def warn_of_internal_error(reason: str) -> None:
     """Says why a job has to do what this machine's memory should have done."""
-    warnings.warn(escape(f"running a job, after an internal error: {reason}"), stacklevel=5)
+    warn(escape(f"running a job, after an internal error: {reason}"))
 
 
 def _follow(engine: ResidentEngine, report: Report, progress: bool | None) -> Report:

@@ -13,7 +13,6 @@ import os
 import secrets
 import socket
 import tempfile
-import warnings
 from collections.abc import Iterator
 from glob import escape, glob
 from pathlib import Path
@@ -22,6 +21,7 @@ from typing import IO
 import psutil
 
 from gridshift import engine, stores
+from gridshift.boundary import warn
 from gridshift.engine.clusters import Cluster, running_cluster_folder
 from gridshift.engine.units import size
 from gridshift.errors import AccessDenied, GridshiftError, RequestRefused, StoreFailed, UnknownName
@@ -78,12 +78,12 @@ class _Store:
             return  # The store is the parent's.
         with self._lock or contextlib.nullcontext():
             if any(_may_be_open(*job) for job in self._all_jobs()):
-                warnings.warn(f"{self.location} is kept for a job that reads it", stacklevel=2)
+                warn(f"{self.location} is kept for a job that reads it")
                 return
             try:
                 _remove(self.location, cluster)
             except GridshiftError as error:
-                warnings.warn(f"cannot remove {self.location}: {error}", stacklevel=2)
+                warn(f"cannot remove {self.location}: {error}")
 
 
 _open_stores: set[_Store] = set()

@@ -31,6 +31,11 @@ pub enum Check {
          or mask those cells with where"
     )]
     ValueUnderMask,
+    /// A value that a client computed to make the plan, and that the source no longer gives (journal 4441).
+    #[error(
+        "the source has changed since dropna or where(drop=True) read its values. Make the request anew"
+    )]
+    StaleValue,
 }
 
 impl Check {
@@ -42,6 +47,9 @@ impl Check {
                 .iter()
                 .zip(second)
                 .fold(false, |any, (value, &masked)| any | (!value.is_nan() & (masked == 1.0))),
+            Self::StaleValue => first.iter().zip(second).fold(false, |any, (now, before)| {
+                any | ((now != before) & !(now.is_nan() & before.is_nan()))
+            }),
             Self::UndecidedTie => first.iter().zip(second).fold(false, |any, (&sum, &limit)| {
                 // Rounding moves the sum, and a quantile of sums, by at most half a step each.
                 let is_near = (sum - limit).abs() <= limit.abs() * f64::from(f32::EPSILON);

@@ -166,6 +166,7 @@ static FUNCTIONS: &[Function] = functions! {
         "float64": Cast(Type::Number(Dtype::F64)), |a| a;
         "checked_weight": Checked(Check::MissingWeight), |a| a;
         "checked_mask": Checked(Check::ValueUnderMask), |a, _masked| a;
+        "checked_same": Checked(Check::StaleValue), |a, _before| a;
         "checked_tie": Checked(Check::UndecidedTie), |a, _other| a;
     }
 };
