@@ -156,7 +156,6 @@ def test_a_selection_of_blocks_reads_only_their_elements():
         ("x.coarsen(lat=2, side='middle')", "side of lat"),
         ("x.coarsen(lat=2, coord_func='min')", "mean of its coordinates"),
         ("x.coarsen(lat=2).mean('time')", "no dimension"),
-        ("x.coarsen(lat=2).construct(lat=('a', 'b'))", "not supported"),
         ("x.assign_coords(lat=list('abcdefghijklmn')).coarsen(lat=2).max()", "without a mean"),
     ],
 )

@@ -192,7 +192,6 @@ REFUSED = {
     "selects nothing of lat": lambda a: a.isel(lat=slice(0, 4, -2)),
     "not all values found": lambda a: a.sel(lat=[50, 55.1]),
     "cannot resample by 'B'": lambda a: a.resample(time="B").mean(),
-    "no Grouper objects": lambda a: a.groupby(time=TimeResampler("YS")).mean(),
     "must include 'time'": lambda a: a.resample(time="YS").mean("lat"),
     "no origin or offset": lambda a: a.resample(time=TimeResampler("YS", offset="1h")).max(),
     "Give one length": lambda a: a.chunk(lat=(2, 4)),

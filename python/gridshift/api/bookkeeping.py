@@ -87,7 +87,9 @@ class Bookkeeping(Selections):
             raise RequestRefused("two dimensions would have the same name\n  Rename one first.")
         sent = after.coords.keys() - change.coordinates.keys()
         # Labels that are replaced stay for now, since they may have bounds.
-        replaced = {name for name in sent & {*before.coords} if before[name].dims == after[name].dims}
+        replaced = {
+            name for name in sent & {*before.coords} if before[name].dims == after[name].dims
+        }
         lost = {*before.coords} - {*kept} - replaced
         lost -= {dim for dim in self.dims if self._levels_of(dim) and dim in after.coords}
         names = {old: new for old, new in kept.items() if new != old}

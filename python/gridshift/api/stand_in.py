@@ -83,7 +83,7 @@ def difference(template: Any, array_name: str, call: Callable[[Any], Any]) -> Di
 
     after = call(stand_in)
     every = after.variables if isinstance(after, xr.Dataset) else after.coords.variables
-    dims: dict[str, tuple[str, ...]] = {
+    dims: dict[str, tuple[Any, ...]] = {
         dim: (dim,) if dim in after.dims else () for dim in template.dims
     }
     dims |= {dim: every[_MARKER + dim].dims for dim in dims if _MARKER + dim in every}
