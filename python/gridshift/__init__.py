@@ -22,6 +22,7 @@ from gridshift.api.coarsen import Coarsen
 from gridshift.api.computation import Computation
 from gridshift.api.concat import concat
 from gridshift.api.dataset import DataArray, Dataset
+from gridshift.api.dot import dot
 from gridshift.api.estimate import Plan
 from gridshift.api.functions import (
     DataTree,
@@ -119,6 +120,7 @@ __all__ = [
     "corr",
     "cov",
     "delete",
+    "dot",
     "full_like",
     "function",
     "merge",

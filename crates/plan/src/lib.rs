@@ -34,6 +34,7 @@
 
 mod bound;
 mod concatenation;
+mod contraction;
 mod flags;
 mod fold;
 mod formula;
@@ -43,6 +44,7 @@ mod options;
 mod physical;
 mod pipeline;
 mod schema;
+mod source_axes;
 mod sub_shuffle;
 mod view;
 mod weighting;
@@ -57,6 +59,7 @@ pub use bound::{
     write::ResultArray,
 };
 pub use concatenation::{ChunkedRegion, ConcatenatedPart, Concatenation, Leaf, SplitAxis};
+pub use contraction::{Contraction, ContractionKernel};
 pub use flags::{RequestFlags, quoted};
 pub use fold::Fold;
 pub use formula::Formula;

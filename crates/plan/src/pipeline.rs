@@ -15,9 +15,10 @@ use gridshift_reduce::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Concatenation, Fold, SubShuffle, View,
+    Concatenation, Contraction, Fold, SubShuffle, View,
     options::AbsentChunks,
-    weighting::{SourceAxis, Weighting},
+    source_axes::{SourceAxis, region_on},
+    weighting::Weighting,
 };
 
 const CHECKED: &str = "the planner has checked the types";
@@ -65,6 +66,15 @@ pub enum Reader {
         map: Vec<Expr>,
         /// What follows the expression.
         weighting: Weighting,
+    },
+    /// A reduction of expressions whose inputs have different axes, and are not broadcast against each other.
+    Contracted {
+        /// The inputs, each with its own encoding and chunks.
+        inputs: Vec<PipelineInput>,
+        /// An expression for each argument of the contraction's kernel.
+        map: Vec<Expr>,
+        /// What is made of the expressions.
+        contraction: Box<Contraction>,
     },
 }
 
@@ -125,7 +135,8 @@ impl Pipeline {
             Reader::Stored(input) => slice::from_ref(input),
             Reader::Mapped { inputs, .. }
             | Reader::Joined { inputs, .. }
-            | Reader::Weighted { inputs, .. } => inputs,
+            | Reader::Weighted { inputs, .. }
+            | Reader::Contracted { inputs, .. } => inputs,
         }
     }
 
@@ -134,7 +145,8 @@ impl Pipeline {
             Reader::Stored(input) => slice::from_mut(input),
             Reader::Mapped { inputs, .. }
             | Reader::Joined { inputs, .. }
-            | Reader::Weighted { inputs, .. } => inputs,
+            | Reader::Weighted { inputs, .. }
+            | Reader::Contracted { inputs, .. } => inputs,
         }
     }
 
@@ -144,7 +156,8 @@ impl Pipeline {
             Reader::Stored(_) => &[],
             Reader::Mapped { map, .. }
             | Reader::Joined { map, .. }
-            | Reader::Weighted { map, .. } => map,
+            | Reader::Weighted { map, .. }
+            | Reader::Contracted { map, .. } => map,
         }
     }
 
@@ -158,20 +171,45 @@ impl Pipeline {
         if let Reader::Weighted { weighting, .. } = &self.reader { Some(weighting) } else { None }
     }
 
+    /// The contraction that its reader computes, if any.
+    pub fn contraction(&self) -> Option<&Contraction> {
+        if let Reader::Contracted { contraction, .. } = &self.reader {
+            Some(contraction)
+        } else {
+            None
+        }
+    }
+
+    /// Whether its reader replaces some axes of its inputs, by sparse weights or by a contraction.
+    pub fn replaces_axes(&self) -> bool {
+        self.source_axes().is_some()
+    }
+
+    /// The axes that its inputs run along, unless those are the stage's.
+    fn source_axes(&self) -> Option<&[SourceAxis]> {
+        self.weighting().map(|own| &own.source_axes[..]).or_else(|| self.map_axes())
+    }
+
+    /// Those of the [source axes](Self::source_axes) that the map has.
+    pub(crate) fn map_axes(&self) -> Option<&[SourceAxis]> {
+        let of_contraction = self.contraction().map(|own| &own.source_axes[..]);
+        of_contraction.or_else(|| self.weighting().map(Weighting::map_axes))
+    }
+
     /// What an input's axis runs along, if that is the axis `along` of a [source region](Self::source_region).
     pub(crate) fn source_axis(&self, along: usize) -> SourceAxis {
-        self.weighting().map_or(SourceAxis::Stage(along), |own| own.source_axes[along].clone())
+        self.source_axes().map_or(SourceAxis::Stage(along), |axes| axes[along].clone())
     }
 
-    /// The stage's `region`, or with sparse weights the elements of the map that it is made from.
+    /// The stage's `region`, or if the reader replaces axes, the elements of the map that it is made from.
     pub(crate) fn map_region(&self, region: &Region) -> Region {
-        self.weighting().map_or_else(|| region.clone(), |weighting| weighting.map_region(region))
+        self.map_axes().map_or_else(|| region.clone(), |axes| region_on(axes, region))
     }
 
-    /// The elements that the stage's `region` is made from. They differ only with a fold or with weights.
+    /// The elements that the stage's `region` is made from. They differ only with a fold or with source axes.
     pub fn source_region(&self, region: &Region) -> Region {
-        if let Some(weighting) = self.weighting() {
-            return weighting.source_region(region);
+        if let Some(axes) = self.source_axes() {
+            return region_on(axes, region);
         }
         let mut region = region.clone();
         if let Some(fold) = self.fold() {
@@ -192,6 +230,9 @@ impl Pipeline {
         }
         if let Some(weighting) = self.weighting() {
             return Expr::common_result(&weighting.then, &Weighting::results()).expect(CHECKED);
+        }
+        if let Some(contraction) = self.contraction() {
+            return contraction.encoding();
         }
         let mapped = Expr::common_result(self.map(), &self.input_encodings()).expect(CHECKED);
         let folded = self.fold().map(|fold| fold.then.result(&[Fold::extremes(&mapped)]));
@@ -239,7 +280,7 @@ impl Pipeline {
     /// Whether the reader can make a value of a missing one, as a comparison or a daily maximum does.
     pub fn may_hide_missing(&self) -> bool {
         self.fold().is_some()
-            || self.weighting().is_some()
+            || self.replaces_axes()
             || self.map().iter().any(Expr::may_hide_missing)
             || self.inputs().iter().any(PipelineInput::parts_may_hide_missing)
     }
@@ -282,6 +323,9 @@ impl Pipeline {
         let chunks = match &self.reader {
             Reader::Stored(input) => ("stored", slice::from_ref(input), None),
             Reader::Weighted { inputs, map: _, weighting: _ } => ("weighted", &inputs[..], None),
+            Reader::Contracted { inputs, map: _, contraction: _ } => {
+                ("contracted", &inputs[..], None)
+            }
             Reader::Joined { inputs, map: _ } => ("joined", &inputs[..], None),
             Reader::Mapped { inputs, map: _, fold } => {
                 let periods = fold.as_ref().map(|fold| {
@@ -291,7 +335,7 @@ impl Pipeline {
                 ("mapped", &inputs[..], periods)
             }
         };
-        (chunks, self.weighting().map(|weighting| &weighting.source_axes))
+        (chunks, self.source_axes())
     }
 
     /// Whether the pipeline reads the output of an earlier stage.

@@ -14,6 +14,8 @@ use gridshift_grid::{Dtype, Encoding, Region};
 use gridshift_reduce::{Expr, RowReduction};
 use serde::{Deserialize, Serialize};
 
+use crate::source_axes::{SourceAxis, region_on};
+
 /// How a reader turns the elements of a map into those that are shuffled.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Weighting {
@@ -35,15 +37,6 @@ pub struct MatrixAxes {
     pub columns: u64,
 }
 
-/// An axis that the inputs of a stage run along.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) enum SourceAxis {
-    /// The stage's axis with this number.
-    Stage(usize),
-    /// A dimension that the stage lacks, and of which every box needs these indices.
-    Whole(String, Range<u64>),
-}
-
 impl Weighting {
     /// The number of the pipeline's inputs that hold the matrices.
     pub fn arrays(&self) -> usize {
@@ -60,32 +53,15 @@ impl Weighting {
         &self.source_axes[..self.source_axes.len() - self.arrays()]
     }
 
-    /// What the stage's `region` is made from, on all source axes.
-    pub(crate) fn source_region(&self, region: &Region) -> Region {
-        Region(self.source_axes.iter().map(|axis| axis.indices(region)).collect())
-    }
-
     /// The elements of the map that the stage's `region` is made from.
     pub fn map_region(&self, region: &Region) -> Region {
-        Region(self.map_axes().iter().map(|axis| axis.indices(region)).collect())
-    }
-}
-
-impl SourceAxis {
-    fn indices(&self, of_stage: &Region) -> Range<u64> {
-        match self {
-            Self::Stage(at) => of_stage.0[*at].clone(),
-            Self::Whole(_, indices) => indices.clone(),
-        }
+        region_on(self.map_axes(), region)
     }
 }
 
 impl fmt::Display for Weighting {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let dims = self.map_axes().iter().filter_map(|axis| match axis {
-            SourceAxis::Stage(_) => None,
-            SourceAxis::Whole(dim, _) => Some(dim.as_str()),
-        });
+        let dims = self.map_axes().iter().filter_map(SourceAxis::reduced_dim);
         write!(f, "{} over [{}]", self.reduction, dims.collect::<Vec<_>>().join(", "))?;
         let mut further = self.then.iter().filter(|expr| **expr != Expr::input(0));
         further.try_for_each(|expr| write!(f, ", then {expr}"))

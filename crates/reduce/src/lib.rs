@@ -16,6 +16,7 @@
 //! | `exchange` | The traits, the choice among their implementations, and the composite of several. |
 //! | `expr` | Elementwise expressions, and their evaluation. |
 //! | `sparse` | Sparse matrices of weights, which a reader applies after an expression. |
+//! | `contraction` | Matrix products, and reductions of operands that are not broadcast against each other. |
 //! | `program` | What a task computes: its branches, and the operations on the finished tile. |
 //! | `gather`, `aggregate`, `quantile` | Rechunking, partial aggregation and order statistics. |
 //! | `block` | Their block format, its bit-packing, and the exactly-once check. |
@@ -32,6 +33,7 @@
 mod aggregate;
 mod block;
 mod cancellation;
+mod contraction;
 mod error;
 mod exchange;
 mod expr;
@@ -50,6 +52,7 @@ pub use block::{
     sparse_bit_set::{BlockSet, SparseBitSet},
 };
 pub use cancellation::Cancellation;
+pub use contraction::{Factor, FormulaReducer, MatrixProduct, SummedAxis};
 pub use error::Error;
 pub use exchange::{
     BandAssembler, BandedFinish, BlockCodec, BlockInputs, BlockReceiver, BlockSender, Computation,

@@ -59,6 +59,7 @@ from gridshift.api.shorthands import ArrayShorthands, DatasetShorthands, Shortha
 from gridshift.api.stacked_index import check_stacks_agree
 from gridshift.api.values import ArrayValues, Values
 from gridshift.api.variable import Aggregate, Variable
+from gridshift.api.weighted_regions import WeightedRegions
 from gridshift.errors import RequestRefused
 from gridshift.escape import escape
 
@@ -102,16 +103,25 @@ class Lazy(
             self = self._pinned((), scalars)
             weights = weights.drop_vars([*(weights.coords.keys() & self.coords) - {*weights.dims}])
 
-        def reduce(statistic: statistics.Statistic, dim: Dims, skipna: Any, keep: bool) -> Any:
-            named = None if dim is None or dim is ... else self._reduced_dims(dim)
+        @functools.cache
+        def dense_weights() -> Variable:
             lazy = as_lazy(weights, beside=[self])
             factors = lazy._operand("") if isinstance(lazy, Lazy) else literal(lazy)
-            if isinstance(weights, DataArray):
-                factors = call("checked_weight", [factors])
-            known = {*self.dims, *factors.dims}
+            return call("checked_weight", [factors]) if isinstance(weights, DataArray) else factors
+
+        def reduce(statistic: statistics.Statistic, dim: Dims, skipna: Any, keep: bool) -> Any:
+            named = None if dim is None or dim is ... else self._reduced_dims(dim)
+            # In xarray a NaN that is not skipped also spoils the regions in which it has no weight.
+            may_be_sparse = isinstance(weights, xr.DataArray) and not is_false(skipna)
+            regions = WeightedRegions.of(self, weights, named or ()) if may_be_sparse else None
+            array = self._pinned(regions.matrix.old) if regions else self
 
             def of(name: str, _: Variable) -> Variable:
-                x = self._operand(name)
+                x = array._operand(name)
+                if regions and regions.matrix.old.keys() <= {*x.dims}:
+                    return regions.reduce(statistic, x).with_quantity(x if keep else None)
+                factors = dense_weights()
+                known = {*self.dims, *factors.dims}
                 dims = tuple(dict.fromkeys([*x.dims, *factors.dims]))
                 over = tuple(it for it in named or dims if it in dims or it not in known)
                 least = "all" if is_false(skipna) else None

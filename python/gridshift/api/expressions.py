@@ -258,7 +258,7 @@ def _rounded(node: Node) -> Node:
 def _adds(node: Node) -> bool:
     """Whether `node` may pass on sums or means as they are, with all their bits."""
     return any(
-        origin.op == "series" or origin.function() in ("sum", "mean", "median")
+        origin.op in ("series", "dot") or origin.function() in ("sum", "mean", "median")
         for origin in _value_origins(node)
     )
 

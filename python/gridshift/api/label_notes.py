@@ -89,7 +89,7 @@ def earlier_places(node: Node, name: str) -> list[tuple[Node, str]]:
         case {"rename": names}:
             name = next((old for old, new in names.items() if new == name), name)
     is_grouped = fields.get("grouping") or fields.get("blocks")
-    if node.op == "aggregate" and name in fields["over"] and not is_grouped:
+    if node.op in ("aggregate", "dot") and name in fields["over"] and not is_grouped:
         inputs = []
     return [(inputs[at], name) for at in fields.get("order") or range(len(inputs))]
 

@@ -11,7 +11,9 @@ from typing import Any
 
 import xarray as xr
 
+from gridshift.api.dot import dot
 from gridshift.api.elementwise import OPERATORS, Elementwise
+from gridshift.api.rolling import Constructed
 from gridshift.errors import RequestRefused
 
 
@@ -45,9 +47,22 @@ def _wrap_where(xarray_class: Any) -> None:
     xarray_class.where = where
 
 
+def _wrap_dot() -> None:
+    original = xr.DataArray.dot
+
+    @functools.wraps(original)
+    def method(self: Any, other: Any, dim: Any = None) -> Any:
+        if isinstance(other, Elementwise | Constructed):
+            return dot(self, other, dim=dim)
+        return original(self, other, dim)
+
+    xr.DataArray.dot = method  # type: ignore[method-assign]
+
+
 def accept_lazy_operands() -> None:
     """Makes xarray's operators and its method `where` give a lazy result of a lazy operand."""
     for xarray_class in (xr.DataArray, xr.Dataset):
         _wrap_where(xarray_class)
         for name, function in OPERATORS.items():
             _wrap(xarray_class, f"__{name}__", function)
+    _wrap_dot()  # `@` calls it.

@@ -11,10 +11,12 @@ import numpy as np
 import xarray as xr
 
 from gridshift.api import statistics
-from gridshift.api.computation import template_of
+from gridshift.api.computation import Computation, template_of
+from gridshift.api.expressions import call
 from gridshift.api.filling import Filling, positive_integer
 from gridshift.api.grouping import Windows
-from gridshift.api.reductions import is_false, missing_attribute
+from gridshift.api.indexers import as_names
+from gridshift.api.reductions import Dims, is_false, missing_attribute
 from gridshift.api.variable import Aggregate, Variable
 from gridshift.errors import RequestRefused
 
@@ -135,7 +137,7 @@ class Rolling(Generic[LazyT]):
         return self._reduce("quantile", quantile=[float(q), method])
 
     def construct(self, window_dim: str) -> Constructed:
-        """The windows along a new dimension, which only `groupby` and a reduction can follow."""
+        """The windows along a new dimension, which `dot`, `groupby` or a reduction must follow."""
         if not isinstance(window_dim, str) or window_dim in self._array.dims:
             raise RequestRefused("construct takes the name of a new dimension")
         if self._array._in_xarray is xr.Dataset and window_dim in self._array._written:
@@ -192,6 +194,38 @@ class Constructed(Windows):
         rolled = self._along(dim, skipna).quantile(q, method)
         scalars = [name for name, labels in rolled.coords.items() if not labels.ndim]
         return rolled.drop_vars(scalars).assign_coords(quantile=float(q))
+
+    def dot(self, other: Any, dim: Dims = None) -> Any:
+        """A filter: the sum of each window's values times the weights `other`.
+
+        As in xarray, a window that has a missing value or reaches beyond the series gives NaN.
+        """
+        (window,), along = self._rolling._windows.values(), self._window_dim
+        if isinstance(other, Computation):
+            other = other.compute()
+        is_along = dim is None or (dim is not ... and [*as_names(dim)] == [along])
+        if not (isinstance(other, xr.DataArray) and other.dims == (along,) and is_along):
+            raise RequestRefused(
+                f"the dot of windows takes a DataArray that has only {along!r}, and sums only that"
+            )
+        if self._array._in_xarray is not xr.DataArray:
+            raise RequestRefused("dot takes DataArrays, and no Dataset")
+        if other.size != window.length or other.dtype.kind not in "biuf":
+            raise RequestRefused(f"the windows need {window.length} numbers as their weights")
+        if not np.isfinite(other.values).all():
+            raise RequestRefused("some weights are missing or infinite\n  Use weights.fillna(0).")
+        # The type, the name and the coordinates are those of a product with one weight.
+        products = self._array.where(True) * other.isel({along: 0}, drop=True)
+        how = {"weights": other.values.astype("f8").tolist(), "after": window.reach()["after"]}
+
+        def filtered(product: Variable) -> Variable:
+            sums = self._array._operand("").along(self._dim, {"filter": how})
+            sums = sums if products.dtype == "float64" else call("float32", [sums])
+            return sums.with_quantity(None).relabel("drop_auxiliary").relabel("share", product)
+
+        return products._each(filtered)
+
+    __matmul__ = dot
 
     def __getattr__(self, name: str) -> Callable[..., Any]:  # type: ignore[override]
         if name not in ("mean", "min", "max", "median", "std", "var"):

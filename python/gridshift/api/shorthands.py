@@ -5,14 +5,14 @@ from __future__ import annotations
 import functools
 import operator
 from collections.abc import Callable, Mapping
-from typing import Any, Self, TypeVar, cast
+from typing import Any, Self, TypeVar
 
 import numpy as np
 import xarray as xr
 
-from gridshift.api.alignment import for_arithmetic
 from gridshift.api.bookkeeping import of_xarray
 from gridshift.api.combining import Combining
+from gridshift.api.dot import dot
 from gridshift.api.expressions import call
 from gridshift.api.grouping import Groupable
 from gridshift.api.indexers import as_names
@@ -185,16 +185,15 @@ class ArrayShorthands(Shorthands):
         return self.transpose()
 
     def dot(self, other: Any, dim: Dims = None) -> Self:
-        """The exact sum of the products along `dim`, by default the dimensions that both have."""
-        common = [own for own in self.dims if own in other.dims]
-        is_exact = xr.get_options()["arithmetic_join"] == "exact"  # type: ignore[no-untyped-call]
-        self, other = for_arithmetic([self, other], "exact" if is_exact else "inner")
-        products, over = self * other, common if dim is None else dim
-        if not over:
-            return cast(Self, products)
-        # NumPy's sum of booleans is here their logical or.
-        is_boolean = products.dtype == bool
-        result: Self = products.any(over) if is_boolean else products.sum(over, skipna=False)
+        """The sum of the products along `dim`, by default the dimensions that both have."""
+        result: Self = dot(self, other, dim=dim)
+        return result
+
+    def __matmul__(self, other: Any) -> Self:
+        return self.dot(other)
+
+    def __rmatmul__(self, other: Any) -> Self:
+        result: Self = dot(other, self)
         return result
 
 

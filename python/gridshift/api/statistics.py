@@ -75,15 +75,15 @@ def _weighted_rows(rows: Variable, weights: Variable, how: Aggregate) -> Variabl
 def weighted_variance(x: Variable, weights: Variable, how: Aggregate) -> Variable:
     """The weighted mean of the squared differences from the weighted mean. It reads `x` twice."""
     differences = call("subtract", [x, weighted_mean(x, weights, how)])
-    return _described(weighted_mean(call("square", [differences]), weights, how), "variance", how)
+    return described(weighted_mean(call("square", [differences]), weights, how), "variance", how)
 
 
 def weighted_deviation(x: Variable, weights: Variable, how: Aggregate) -> Variable:
     """The square root of the weighted variance."""
-    return _described(call("sqrt", [weighted_variance(x, weights, how)]), "standard_deviation", how)
+    return described(call("sqrt", [weighted_variance(x, weights, how)]), "standard_deviation", how)
 
 
-def _described(result: Variable, method: str, how: Aggregate) -> Variable:
+def described(result: Variable, method: str, how: Aggregate) -> Variable:
     """`result` with CF's `cell_methods` for `method`, in place of those of its last reduction."""
     words = [*(f"{dim}:" for dim in how.over), method, "(comment: weighted)"]
     return result.with_quantity(None, {"cell_methods": " ".join(words)})

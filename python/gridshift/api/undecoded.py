@@ -70,8 +70,8 @@ def _followed(node: Node) -> Mapping[str, Any]:
         inputs = current.value_inputs() if current.op == "map" else current.inputs[:1]
         before = next(filter(None, map(of, inputs)), {})
         function = current.function() or current.fields.get("statistic")
-        if current.op == "function":
-            function = "function"
+        if current.op in ("function", "dot"):
+            function = current.op
         if current.fields.get("change") == "drop_attributes" or _is_described_anew(current):
             before = {}
         elif function and function not in _KEEP_SCALE:

@@ -11,7 +11,7 @@ import numpy as np
 
 from gridshift.errors import RequestRefused
 
-_MAX_ENTRIES = 1 << 27
+MAX_ENTRIES = 1 << 27
 """Every reader holds a matrix, at 12 bytes an entry."""
 _MAX_TAKEN = 2000
 """The most positions of one dimension that are listed in a request."""
@@ -87,9 +87,9 @@ class Matrix:
 
 def check_size(entries: int) -> None:
     """Refuses a matrix with so many `entries` before memory is spent on it."""
-    if entries > _MAX_ENTRIES:
+    if entries > MAX_ENTRIES:
         raise RequestRefused(
-            f"this takes {entries:,} weights, and there may be {_MAX_ENTRIES:,}\n"
+            f"this takes {entries:,} weights, and there may be {MAX_ENTRIES:,}\n"
             "  Do it for a part of the result at a time."
         )
 

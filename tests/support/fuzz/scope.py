@@ -99,10 +99,10 @@ def cov(a, b, dim, ddof):
     return xr.cov(a, b, dim, ddof).where(~is_infinite.any(dim))
 
 
-def dot(a, b):
+def dot(a, b, dim=None):
     """NumPy's integers would wrap around."""
     is_narrow = isinstance(a, xr.DataArray) and np.result_type(a, b).kind in "iu"
-    return (a.astype(int) if is_narrow else a).dot(b)
+    return (a.astype(int) if is_narrow else a).dot(b, dim)
 
 
 def labels_at(x, dim, places):

@@ -29,6 +29,11 @@ LIMITS = {
         "MAX_BOX_INPUT_BYTES": 4096,
         "WANTED_ELEMENTS": 512,
     },
+    "physical/contracted/shape.rs": {
+        "WANTED_FACTOR_ELEMENTS": 256,
+        "WANTED_RESULTS": 64,
+        "MAX_RESULTS": 256,
+    },
     "physical/push_down.rs": {"MAX_BOX_INPUT_BYTES": 2048},
     "physical/regroup.rs": {"MAX_GROUP_ELEMENTS": 1024},
     "physical/tiling.rs": {

@@ -68,10 +68,28 @@ def regions(r, v, _):
     weights = r.choice([None, literal(r, v, dims[:1])])
     kinds = {"sum": ADDS, "mean": BLURS, "var": BLURS, "min": KEEPS, "max": KEEPS}
     name, skipna = r.choice(list(kinds)), r.random() < 0.8
-    if name in ("sum", "mean") and r.random() < 0.4:  # As regionmask's users write it.
+    if name in ("sum", "mean", "var") and r.random() < 0.4:  # As regionmask's users write it.
         weights = f"xr.concat([{masks}], {gone(r, v)!r}) * {weights or 3}"
         return f"{v}.weighted({weights}).{name}({dims})", kinds[name]
     return (
         f"regional({v}, xr.concat([{masks}], {gone(r, v)!r}), {weights}, {name!r}, {skipna})",
         kinds[name],
     )
+
+
+@step(3)
+def pairs(r, v, values):
+    """A reduction of all pairs of elements along one dimension."""
+    other = r.choice([v, v, r.choice(values)])
+    if not (is_array(v) and is_array(other)) or v.half or other.half:
+        return None
+    dim, new = dim_of(r, other), f"o{v}"
+    renamed = f"{other}.reset_coords(drop=True).rename({{{dim!r}: {new!r}}})"
+    if v.x.size * other.x.sizes[dim] > 1e6 or not {*other.x.dims} <= {*v.x.dims}:
+        return None
+    over = [own for own in some_dims(r, v) if own != dim]
+    name, kind = r.choice([("sum", ADDS), ("max", KEEPS), ("count", KEEPS), ("mean", BLURS)])
+    if r.random() < 0.5:
+        return f"dot({v} * 0.5, {renamed}, {over or None})", BLURS
+    reduced = r.choice([[dim, new], [new], [*over, new], over or [dim]])
+    return f"np.fmax({v} * 0.5, {renamed}).{name}({reduced})", kind

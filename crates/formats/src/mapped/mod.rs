@@ -10,6 +10,7 @@
 //! The version of a box is a hash of the versions of all the chunks behind it. So the receipts, the
 //! manifests and both caches cover every input without knowing that there are several.
 
+mod contracted;
 mod fetch;
 mod operand;
 mod overlap;
@@ -26,10 +27,11 @@ use gridshift_grid::{
 use gridshift_plan::{
     Boxes, ChunkedRegion, ConcatenatedPart, Fold, Pipeline, PipelineInput, SubShuffle, Weighting,
 };
-use gridshift_reduce::{Evaluator, Expr, MissingCounter, Registers, Store};
+use gridshift_reduce::{Evaluator, Expr, Factor, MissingCounter, Registers, Store};
 use gridshift_storage::{AccessCheck, FetchLimits, Location, MissingValues, Version};
 
 use self::{
+    contracted::ContractedMap,
     operand::{Operand, Workspace},
     stored::{PackedChunks, combined},
     weighted::WeightedMap,
@@ -52,6 +54,7 @@ pub struct MappedSource {
     /// With a fold, the expression of the extremes that it has taken.
     then: Option<Evaluator>,
     weighted: Option<WeightedMap>,
+    contracted: Option<ContractedMap>,
     /// The operands whose missing values are counted here, by their numbers.
     counters: Vec<(usize, MissingCounter)>,
     boxes: Boxes,
@@ -61,7 +64,7 @@ pub struct MappedSource {
 struct Work<'a> {
     operands: Vec<Workspace<'a>>,
     registers: Registers,
-    /// The `float64` extremes of a fold, or the room in which weights are applied.
+    /// The `float64` extremes of a fold, or the room for sparse weights or for a contraction.
     extremes: &'a mut [u8],
     /// The elements of the map among which missing values are counted, if they are.
     counted: Option<&'a Region>,
@@ -92,7 +95,10 @@ impl MappedSource {
         let (operands, results, then) =
             (operands.collect(), pipeline.map().len(), then.transpose()?);
         let counters = counters(pipeline.inputs(), pipeline.counted_inputs().into_iter());
-        Ok(Self { operands, evaluator, results, then, weighted, counters, boxes })
+        let contracted =
+            pipeline.contraction().map(|own| ContractedMap::new(pipeline, own, &boxes));
+        let contracted = contracted.transpose()?;
+        Ok(Self { operands, evaluator, results, then, weighted, contracted, counters, boxes })
     }
 
     /// A source of these `chunks` of one `part` of a concatenation that has this `encoding`.
@@ -116,6 +122,7 @@ impl MappedSource {
             results,
             then: None,
             weighted: None,
+            contracted: None,
             counters: counters(&part.inputs, counted),
             boxes,
         })
@@ -129,6 +136,7 @@ impl MappedSource {
     fn extremes_bytes(&self) -> u64 {
         self.then.as_ref().map_or(0, |_| 8 * self.boxes.max_elements)
             + self.weighted.as_ref().map_or(0, WeightedMap::scratch_bytes)
+            + self.contracted.as_ref().map_or(0, ContractedMap::scratch_bytes)
     }
 
     /// Computes the elements of the box `input`.
@@ -141,9 +149,12 @@ impl MappedSource {
     ) -> Result<InputRead> {
         let Work { operands: workspaces, registers, extremes, counted } = work;
         let mut missing = MissingValues::default();
+        let counter = |operand: usize| {
+            let (_, counter) = self.counters.iter().find(|(number, _)| *number == operand)?;
+            Some((counter, (*counted)?))
+        };
         let mut count = |operand: usize, region: &Region, elements: &[u8]| {
-            let counter = self.counters.iter().find(|(number, _)| *number == operand);
-            if let Some(((_, counter), counted)) = counter.zip(*counted) {
+            if let Some((counter, counted)) = counter(operand) {
                 missing = missing + counter.count(elements, region, counted).into();
             }
         };
@@ -158,6 +169,24 @@ impl MappedSource {
                     count(operand.number, &step, into);
                 }
             }
+        } else if let Some((contracted, whole)) =
+            self.contracted.as_ref().zip(self.boxes.map_region(input))
+        {
+            let steps = operands.iter().flat_map(|operand| self.boxes.steps(input, operand.number));
+            let steps: Vec<_> = steps.map(|step| (step.shape(), step)).collect();
+            let mut factors = Vec::new();
+            for (((operand, workspace), (stored, versions)), (shape, step)) in
+                operands.iter().zip(workspaces.iter_mut()).zip(&mut reads).zip(&steps)
+            {
+                let elements = operand.read(step, stored.as_mut(), workspace, versions)?;
+                if let Some((counter, counted)) = counter(operand.number) {
+                    missing =
+                        missing + counter.count_repeated((elements, step), &whole, counted).into();
+                }
+                factors.push(Factor { elements, width: operand.width, shape });
+            }
+            let map = (&self.evaluator, &mut *registers);
+            contracted.read((&input.region, &whole.shape()), map, &factors, extremes, into)?;
         } else if let Some(weighted) = &self.weighted {
             let step = weighted.weighting.map_region(&input.region);
             let (mut opened, mut arrays) = (Vec::new(), Vec::new());
@@ -290,6 +319,7 @@ impl Source for MappedSource {
                     .map(Evaluator::register_bytes)
                     .sum::<u64>()
                 + self.weighted.as_ref().map_or(0, WeightedMap::heap_bytes)
+                + self.contracted.as_ref().map_or(0, ContractedMap::heap_bytes)
                 + (inputs * size_of::<InputRead>()) as u64,
         }
     }

@@ -120,7 +120,11 @@ impl Operand {
                 || boxes.max_chunks_of(input, number) as usize,
                 |held| held.chunks.len(),
             ),
-            step_bytes: if is_of_matrix { 0 } else { boxes.max_step_elements * width as u64 },
+            step_bytes: if is_of_matrix {
+                0
+            } else {
+                boxes.max_step_elements(number) * width as u64
+            },
             memory: source.read_memory(1, chunk_bytes),
             held,
             source,

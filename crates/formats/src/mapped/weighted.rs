@@ -167,7 +167,7 @@ fn pass_shapes(weighting: &Weighting, shape: &[u64]) -> Vec<([u64; 3], u64)> {
 
 /// Whether the stored bits of an `encoding` are its values as floats of this `dtype`, with NaN for what is
 /// missing.
-fn has_plain_values(encoding: &Encoding, dtype: Dtype) -> bool {
+pub(super) fn has_plain_values(encoding: &Encoding, dtype: Dtype) -> bool {
     let Encoding { missing, valid_min, valid_max, scale, offset, .. } = encoding;
     [encoding.dtype, encoding.decoded] == [dtype; 2]
         && [valid_min, valid_max, scale, offset].iter().all(|number| number.is_none())

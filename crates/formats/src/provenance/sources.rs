@@ -320,8 +320,10 @@ impl<'a> Sources<'a> {
             if any(&|input| input.variable) && any(&|input| joins(input) && !input.variable) {
                 return true;
             }
-            let (is_other, reduces) =
-                (other.scans.contains(&id), matches!(operator, Operator::Aggregate(_)));
+            let (is_other, reduces) = (
+                other.scans.contains(&id),
+                matches!(operator, Operator::Aggregate(_) | Operator::Dot(_)),
+            );
             all.push(Reads {
                 variable: variable.scans.contains(&id) || any(&|input| input.variable),
                 other: is_other || any(&|input| input.other),

@@ -8,7 +8,7 @@ use gridshift_reduce::{Expr, MinCount, OutputArray, REDUCTIONS, Reduction, Resul
 
 use super::{
     array::{Array, check_dim},
-    blocks,
+    blocks, contraction,
     graph::{
         AggregateNode, Axis, AxisLabels, Graph, Node, NodeId, NodeKind, Role, TileLengths, repeated,
     },
@@ -107,13 +107,17 @@ fn reduce(
     let merged =
         partial_sums::merged(graph, input.node, &counting, &with_count)?.unwrap_or_default();
     let (count, derivation) = add_reduction(graph, input, counting.clone())?;
-    let count = Some((merged.last().copied().unwrap_or(count), derivation));
+    let count =
+        merged.last().map_or_else(|| contraction::at_readers(graph, count), |&node| Ok(node))?;
+    let count = Some((count, derivation));
     let of_reduction = |(number, reduction): (usize, &Reduction)| {
         let has_layers = has_layers(reduction);
         let labelled = bind_labels(graph, reduction.clone(), input, &counting)?;
         let node = AggregateNode { reduction: labelled, has_layers, ..counting.clone() };
         let (node, derivation) = add_reduction(graph, input, node)?;
-        let node = merged.get(number).copied().unwrap_or(node);
+        let node = merged
+            .get(number)
+            .map_or_else(|| contraction::at_readers(graph, node), |&node| Ok(node))?;
         let result =
             reduced.of_function(reduction.quantile_levels(), has_layers, aggregate.like)?;
         let (function, has_siblings) = (Some(reduction.name()), reductions.len() > 1);

@@ -11,6 +11,7 @@ mod array;
 mod blocks;
 mod broadcast;
 mod concat;
+mod contraction;
 mod digest;
 pub(crate) mod function;
 pub(crate) mod graph;

@@ -8,7 +8,7 @@ use gridshift_reduce::Expr;
 use super::{
     aggregate,
     array::{Array, check_dim},
-    concat, function,
+    concat, contraction, function,
     graph::{Graph, check_array_count},
     links, lookup, map, relabel, scan, select, series, take, weights,
 };
@@ -51,6 +51,7 @@ pub(super) fn bind_operators<'a>(
             Operator::Aggregate(aggregate) => aggregate::bind(&mut graph, id, aggregate, &inputs)?,
             Operator::Series(series) => series::bind(&mut graph, id, series, inputs[0])?,
             Operator::SparseWeights(weights) => weights::bind(&mut graph, id, weights, &inputs)?,
+            Operator::Dot(dot) => vec![contraction::bind_dot(&mut graph, id, dot, &inputs)?],
             Operator::Function(function) => function::bind(&mut graph, id, function, &inputs)?,
             Operator::Pick(pick) => {
                 let lacks = || invalid_operator(id, "its input has no array with that `index`");

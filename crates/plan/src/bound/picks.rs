@@ -115,9 +115,17 @@ impl Picks {
             {
                 weighted.input = self.push_down(graph, weighted.input, done)?;
             }
-            NodeKind::Series { .. } | NodeKind::Function { .. } | NodeKind::Weighted(_) => {
-                kind = NodeKind::Slice { whole: id, pushed_down: None }
+            NodeKind::Contracted(contracted)
+                if self.positions.keys().chain([&self.dim]).all(|dim| contracted.keeps(dim)) =>
+            {
+                for factor in &mut contracted.factors {
+                    *factor = self.push_down(graph, *factor, done)?;
+                }
             }
+            NodeKind::Series { .. }
+            | NodeKind::Function { .. }
+            | NodeKind::Weighted(_)
+            | NodeKind::Contracted(_) => kind = NodeKind::Slice { whole: id, pushed_down: None },
             NodeKind::Aggregate(aggregate) => {
                 let old = graph.nodes[aggregate.input].axes.clone();
                 let is_kept = |axis: &Axis| {

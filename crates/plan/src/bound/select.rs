@@ -194,7 +194,12 @@ impl Pushdown<'_, '_> {
             NodeKind::Weighted(weighted) if weighted.keeps(self.dim) => {
                 weighted.input = self.narrow(weighted.input, positions)?;
             }
-            NodeKind::Function { .. } | NodeKind::Weighted(_) => {
+            NodeKind::Contracted(contracted) if contracted.keeps(self.dim) => {
+                for factor in &mut contracted.factors {
+                    *factor = self.narrow(*factor, positions)?;
+                }
+            }
+            NodeKind::Function { .. } | NodeKind::Weighted(_) | NodeKind::Contracted(_) => {
                 node.kind = NodeKind::Slice { whole: id, pushed_down: None }
             }
             NodeKind::Aggregate(aggregate) => {

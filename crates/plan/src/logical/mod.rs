@@ -2,6 +2,7 @@
 //!
 //! `docs/extending.md` shows how to add an operator.
 
+mod dot;
 mod json;
 mod json_scalar;
 pub(crate) mod literal;
@@ -261,6 +262,7 @@ impl LogicalPlan {
                 | Operator::Function(Function { grouping: None, .. })
                 | Operator::Pick(_)
                 | Operator::SparseWeights(_)
+                | Operator::Dot(_)
                 | Operator::Relabel(_)
                 | Operator::Write(_) => {}
                 Operator::Select(Select { dim, .. }) => dims.push(dim.as_str()),

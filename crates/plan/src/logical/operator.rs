@@ -10,7 +10,10 @@ use gridshift_reduce::{
 use serde::{Deserialize, Serialize};
 
 pub use super::relabel::{Change, Relabel};
-pub use super::weights::{MatrixDims, SparseWeights};
+pub use super::{
+    dot::Dot,
+    weights::{MatrixDims, SparseWeights},
+};
 use super::{
     json_scalar::{optional_scalar, scalar, scalar_map},
     literal::Literal,
@@ -63,6 +66,8 @@ pub enum Operator {
     Pick(Pick),
     /// Stores its inputs as the result.
     Write(Write),
+    /// Sums the products of two arrays along some dimensions.
+    Dot(Dot),
 }
 
 impl Operator {
@@ -82,6 +87,7 @@ impl Operator {
             | Self::Relabel(Relabel { inputs, .. })
             | Self::Map(Map { inputs, .. })
             | Self::SparseWeights(SparseWeights { inputs, .. })
+            | Self::Dot(Dot { inputs, .. })
             | Self::Function(Function { inputs, .. })
             | Self::Aggregate(Aggregate { inputs, .. }) => inputs.clone(),
             Self::Write(write) => write.outputs.iter().map(|output| output.input).collect(),

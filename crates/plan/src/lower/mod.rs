@@ -28,9 +28,7 @@ pub(crate) use self::{
     program::{Grouping, Target},
 };
 use crate::bound::{
-    graph::{
-        Axis, AxisLabels, Graph, NodeId, NodeKind, Operand, Role, TileLengths, WeightedNode, key,
-    },
+    graph::{Axis, AxisLabels, Graph, NodeId, NodeKind, Operand, Role, TileLengths, key},
     write::Written,
 };
 
@@ -51,8 +49,9 @@ pub(crate) struct LoweredStage {
     pub inputs: Vec<LoweredInput>,
     /// `None` if the stored bits of the stage's one input are shuffled.
     pub map: Option<Vec<Expr>>,
-    /// Weights that come before `map`. The inputs are then the operands of their map, and their arrays.
-    pub weighted: Option<WeightedNode>,
+    /// The node with sparse weights or a contraction that comes before `map`. The inputs are then the
+    /// operands of each map that it reads, and the arrays of its matrices.
+    pub reduced_at_readers: Option<NodeId>,
     pub program: Program,
     /// The program's groupings, by their numbers.
     pub groupings: Vec<Grouping>,
@@ -81,7 +80,7 @@ pub(crate) fn lower(
     let placements = Placements::new(graph, written.iter().map(|written| written.node));
     let mut drafts = drafts(graph, &placements, written);
     drafts.sort_by_key(|Draft { shuffle: Shuffle { reader, .. }, .. }| {
-        placements.depth(placements.weights_of(*reader).map_or(*reader, |weighted| weighted.input))
+        placements.read_for(*reader).into_iter().map(|read| placements.depth(read)).max()
     });
     drafts.into_iter().map(|draft| draft.finish(graph, &placements)).collect()
 }
@@ -131,7 +130,7 @@ impl LoweredStage {
                 parts: Vec::new(),
             }],
             map: None,
-            weighted: None,
+            reduced_at_readers: None,
             program: program::gather(),
             groupings: Vec::new(),
             targets: vec![target],
@@ -217,13 +216,20 @@ impl LoweredInput {
 
 fn inputs_of(graph: &Graph, placements: &Placements, shuffle: &Shuffle) -> Vec<LoweredInput> {
     let input = |operand: &Operand| LoweredInput::new(graph, placements, operand);
-    let weighted = placements.weights_of(shuffle.reader);
-    let read = weighted.map_or(shuffle.reader, |weighted| weighted.input);
-    if let NodeKind::Map { operands, .. } = &graph.nodes[read].kind {
-        let matrices = weighted.iter().flat_map(|weighted| &weighted.matrices);
-        let arrays = matrices.flat_map(|matrix| matrix.arrays);
-        let arrays = arrays.map(|node| input(&Operand { node, dropped: BTreeSet::new() }));
-        return operands.iter().map(input).chain(arrays).collect();
+    let operands_of = |read: NodeId| match &graph.nodes[read].kind {
+        NodeKind::Map { operands, .. } => &operands[..],
+        _ => &[],
+    };
+    let mut inputs: Vec<_> =
+        placements.read_for(shuffle.reader).into_iter().flat_map(operands_of).map(input).collect();
+    if let Some(node) = placements.reduced_at_readers(shuffle.reader)
+        && let NodeKind::Weighted(weighted) = &graph.nodes[node].kind
+    {
+        let arrays = weighted.matrices.iter().flat_map(|matrix| matrix.arrays);
+        inputs.extend(arrays.map(|node| input(&Operand { node, dropped: BTreeSet::new() })));
+    }
+    if !inputs.is_empty() {
+        return inputs;
     }
     let mut only = input(&Operand { node: shuffle.reader, dropped: BTreeSet::new() });
     only.encoding.extreme_type = shuffle.extreme_type;
@@ -267,7 +273,7 @@ impl Draft {
             } else {
                 None
             },
-            weighted: placements.weights_of(shuffle.reader).cloned(),
+            reduced_at_readers: placements.reduced_at_readers(shuffle.reader),
             program,
             groupings,
             targets,

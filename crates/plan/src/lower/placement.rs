@@ -9,7 +9,7 @@ use serde::Serialize;
 
 use crate::bound::graph::{
     AggregateNode, Axis, FunctionNode, Graph, Node, NodeId, NodeKind, Operand, Role, TileLengths,
-    WeightedNode, key,
+    key,
 };
 
 /// The elements that a stage shuffles, and the axes along which its tiles must be whole. Aggregates
@@ -135,6 +135,10 @@ impl<'a> Placements<'a> {
                     placements.depth(*input) + 1
                 }
                 NodeKind::Weighted(weighted) => placements.depth(weighted.input) + 1,
+                NodeKind::Contracted(contracted) => {
+                    contracted.factors.iter().map(|&own| placements.depth(own)).max().unwrap_or(0)
+                        + 1
+                }
                 NodeKind::Function { call, .. } => {
                     let input = placements.resolve(call.input);
                     let (shuffle, periods) =
@@ -176,19 +180,21 @@ impl<'a> Placements<'a> {
         self.depths[node]
     }
 
-    /// The weights that the readers of the resolved `node` apply: those of the node itself, or of the one
-    /// operand of a map.
-    pub fn weights_of(&self, node: NodeId) -> Option<&'a WeightedNode> {
-        let Node { kind, axes, .. } = &self.graph.nodes[node];
-        let kind = match kind {
-            NodeKind::Map { operands, .. } => {
-                let [Operand { node, dropped }] = &operands[..] else { return None };
-                let operand = &self.graph.nodes[*node];
-                (dropped.is_empty() && operand.axes == *axes).then_some(&operand.kind)?
-            }
-            _ => kind,
-        };
-        if let NodeKind::Weighted(weighted) = kind { Some(weighted) } else { None }
+    /// The node with sparse weights or a contraction that the readers of the resolved `node` compute: that
+    /// node itself, or the one operand of a map.
+    pub fn reduced_at_readers(&self, mut node: NodeId) -> Option<NodeId> {
+        let nodes = &self.graph.nodes;
+        if let NodeKind::Map { operands, .. } = &nodes[node].kind {
+            let [Operand { node: only, dropped }] = &operands[..] else { return None };
+            node =
+                (dropped.is_empty() && nodes[*only].axes == nodes[node].axes).then_some(*only)?;
+        }
+        matches!(nodes[node].kind, NodeKind::Weighted(_) | NodeKind::Contracted(_)).then_some(node)
+    }
+
+    /// The maps, or else the stored node, whose elements the readers of the resolved `node` read.
+    pub fn read_for(&self, node: NodeId) -> Vec<NodeId> {
+        self.reduced_at_readers(node).map_or_else(|| vec![node], |own| self.graph.inputs(own))
     }
 
     /// The shuffle on whose tiles the resolved `node` is computed, if there is one.

@@ -173,7 +173,7 @@ pub(super) fn from_zero(edges: &Edges) -> AxisChunks {
 }
 
 /// The chunks of each of `inputs` that runs along `axis`, which is the stage's axis `at`.
-fn chunk_edges(
+pub(super) fn chunk_edges(
     at: usize,
     axis: &Axis,
     inputs: &[&PipelineInput],
@@ -203,7 +203,7 @@ pub(super) fn common(grids: &[Edges], selection: &Range<u64>) -> Edges {
 }
 
 /// Boxes of at most `max_length`, made of the longest chunks among `grids` that fit.
-fn shorter(grids: &[Edges], max_length: u64) -> Option<Edges> {
+pub(super) fn shorter(grids: &[Edges], max_length: u64) -> Option<Edges> {
     let fitting = grids.iter().filter(|edges| longest(edges) <= max_length);
     let edges = fitting.max_by_key(|edges| longest(edges))?;
     let (end, starts) = edges.split_last()?;

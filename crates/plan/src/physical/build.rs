@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     bound::{
-        graph::{Axis, AxisLabels, AxisRole, Graph, NodeId, Role},
+        graph::{Axis, AxisLabels, AxisRole, Graph, NodeId, NodeKind, Role},
         write::{BoundResult, ResultArray, Written},
     },
     logical::operator::Write,
@@ -173,8 +173,11 @@ impl<'a> StageBuilder<'a> {
         &mut self,
         stage: &LoweredStage,
     ) -> Result<(LoweredStage, Vec<AxisChunks>, Reader), InvalidRequest> {
-        if let Some(weighted) = &stage.weighted {
-            let (grid, reader) = self.weighted_reader(stage, weighted)?;
+        if let Some(node) = stage.reduced_at_readers {
+            let (grid, reader) = match &self.graph.nodes[node].kind {
+                NodeKind::Weighted(weighted) => self.weighted_reader(stage, weighted)?,
+                _ => self.contracted_reader(stage, node)?,
+            };
             return Ok((stage.clone(), grid, reader));
         }
         let (mut inputs, mut grids): (Vec<_>, Vec<_>) = stage

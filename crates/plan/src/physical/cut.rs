@@ -164,18 +164,22 @@ impl StageBuilder<'_> {
         let is_gathered = |input: &PipelineInput| {
             input.view.is_some() || matches!(input.origin, Origin::Concat(_))
         };
-        // Like a selection with gaps, sparse weights give input chunks that the source does not have.
-        let has_gaps = pipeline.inputs().iter().any(is_gathered) || pipeline.weighting().is_some();
+        // Like a selection with gaps, sparse weights and contractions give input chunks that the source does not have.
+        let has_gaps = pipeline.inputs().iter().any(is_gathered) || pipeline.replaces_axes();
         let stripes = Stripes::new(self.graph.dataset, pipeline);
         let read = grid.iter().zip(&lowered.axes).enumerate().map(|(at, (chunks, axis))| {
             let stored = chunks.stored_range(&chunks.chunks_in(axis.range.clone()));
             AxisParts::clip(stripes.along(at), stored, &axis.range)
         });
         let read = pipeline.map_region(&Region(read.collect()));
-        let read_lengths = read.0.iter().map(length);
+        let read_elements = if pipeline.contraction().is_some() {
+            total(pipeline.inputs().iter().map(|input| input.region(&read).elements()))
+        } else {
+            product(read.0.iter().map(length))
+        };
         TileRules {
             computes,
-            read_bytes: product(read_lengths.chain([pipeline.element_bytes()])),
+            read_bytes: product([read_elements, pipeline.element_bytes()]),
             calls_function: function.is_some(),
             is_intermediate,
             copies_chunks: !computes && !has_gaps && lowered.map.is_none(),
@@ -259,7 +263,9 @@ impl StageBuilder<'_> {
         let yearly_length =
             requests[order[0]].whole_years(MAX_LINKED_SUB_SHUFFLES).filter(|_| is_linked);
         let mut amplification_left = MAX_READ_AMPLIFICATION;
-        let may_cut_space = reads_source && yearly_length.is_none();
+        // Each box of a contraction would be a sub-shuffle, with one reader.
+        let may_cut_space =
+            reads_source && yearly_length.is_none() && pipeline.contraction().is_none();
         let cut = |&at: &usize| {
             let may_cut = lowered.outer == Some(at) || may_cut_space;
             let max_slices = if may_cut { slices_left.max(1) } else { 1 };

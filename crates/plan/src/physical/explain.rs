@@ -11,7 +11,7 @@ use crate::{
     Fold,
     bound::graph::AxisRole,
     pipeline::{InputAxis, Origin, PipelineInput},
-    weighting::SourceAxis,
+    source_axes::SourceAxis,
 };
 
 /// What each stage of a plan does. It prints as a tree, and serialises as a list of stages.
@@ -125,6 +125,7 @@ fn summary(index: usize, stage: &Stage) -> StageSummary {
                 None => expr.to_string(),
             })
             .chain(pipeline.weighting().map(ToString::to_string))
+            .chain(pipeline.contraction().map(ToString::to_string))
             .collect(),
         shuffle: ShuffleSummary {
             exchange: pipeline.exchange(options).name(),
@@ -162,7 +163,7 @@ fn scan(stage: &Stage, input: &PipelineInput) -> ScanSummary {
     };
     let dim = |along| match stage.pipeline.source_axis(along) {
         SourceAxis::Stage(at) => stage.dims[at].clone(),
-        SourceAxis::Whole(dim, _) => dim,
+        SourceAxis::Whole(dim, _) | SourceAxis::Blocks { dim, .. } => dim,
     };
     ScanSummary {
         chunks: input.axes.iter().map(chunks).collect(),

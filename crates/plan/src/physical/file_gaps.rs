@@ -77,14 +77,12 @@ pub(super) fn check(
             }
         }
         // A difference or a lag combines one variable with itself at other steps.
-        if let NodeKind::Map { operands, .. } = &graph.nodes[id].kind {
+        if let Some((operands, axes)) = lined_up(graph, id) {
             for (address, (variable, gaps)) in &own {
-                let nodes = operands.iter().map(|operand| operand.node);
+                let nodes = operands.iter().copied();
                 let nodes: Vec<_> =
                     nodes.filter(|node| sources[node].contains_key(address)).collect();
-                for span in
-                    graph.nodes[id].axes.iter().filter_map(|axis| lagged_span(graph, &nodes, axis))
-                {
+                for span in axes.iter().filter_map(|axis| lagged_span(graph, &nodes, axis)) {
                     if let Some(gap) = listed(graph, variable, gaps).find(|gap| lies_in(gap, span))
                     {
                         return Err(refusal(variable, gap, true));
@@ -153,10 +151,31 @@ fn combined_axes<'a>(graph: &'a Graph, id: NodeId) -> Vec<(&'a Axis, Option<&'a 
             let places = across.iter().map(|(at, _)| at).chain([axis]);
             return places.map(|&at| (&graph.nodes[*input].axes[at], None)).collect();
         }
+        NodeKind::Contracted(contracted) => {
+            return contracted
+                .over
+                .iter()
+                .map(|over| (&over.axis, Some(&Role::Collapsed)))
+                .collect();
+        }
         _ => return Vec::new(),
     };
     let all = graph.nodes[input].axes.iter().zip(roles);
     all.filter(|(_, role)| !role.is_kept()).map(|(axis, role)| (axis, Some(role))).collect()
+}
+
+/// The operands that the node `id` takes element by element, if it does, and the axes of those elements.
+fn lined_up<'a>(graph: &'a Graph, id: NodeId) -> Option<(Vec<NodeId>, Vec<&'a Axis>)> {
+    let kept = graph.nodes[id].axes.iter();
+    match &graph.nodes[id].kind {
+        NodeKind::Map { .. } => Some((graph.inputs(id), kept.collect())),
+        NodeKind::Contracted(contracted) => {
+            let operands = contracted.factors.iter().flat_map(|&factor| graph.inputs(factor));
+            let reduced = contracted.over.iter().map(|over| &over.axis);
+            Some((operands.collect(), kept.chain(reduced).collect()))
+        }
+        _ => None,
+    }
 }
 
 /// The time steps of two of the `operands` along `axis`, if they overlap and yet are not the same.

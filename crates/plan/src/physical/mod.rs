@@ -12,6 +12,7 @@ mod boxes;
 mod build;
 mod commits;
 mod concat;
+mod contracted;
 mod cut;
 mod dependencies;
 mod explain;

@@ -48,7 +48,7 @@ impl PhysicalPlan {
         let inputs = pipeline.inputs().len() as u64;
         let bytes_decoded = product([read_cells, years, year, pipeline.element_bytes(), inputs]);
         let is_plain =
-            !pipeline.is_dependent() && pipeline.fold().is_none() && pipeline.weighting().is_none();
+            !pipeline.is_dependent() && pipeline.fold().is_none() && !pipeline.replaces_axes();
         let rule = |(at, dim): (usize, &String)| ChunkRule {
             dim: dim.clone(),
             size: if at == time { ChunkSize::Length(year) } else { ChunkSize::Auto },

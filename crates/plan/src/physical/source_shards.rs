@@ -23,10 +23,8 @@ pub(super) fn merge_slices(
     dataset: &Dataset,
     pipeline: &Pipeline,
 ) {
-    // The axes of sparse weights are not those of their input.
-    for input in
-        boxes::large(pipeline.inputs()).into_iter().filter(|_| pipeline.weighting().is_none())
-    {
+    // The axes of sparse weights and contractions are not those of their input.
+    for input in boxes::large(pipeline.inputs()).into_iter().filter(|_| !pipeline.replaces_axes()) {
         let Origin::Source { variable } = &input.origin else { continue };
         let width = input.encoding.dtype.bytes() as u64;
         let Some(shard) = &dataset.variables[variable].shard_shape else { continue };

@@ -18,7 +18,6 @@ use crate::{
     bound::graph::{AxisRole, MAX_TOTAL_BYTES},
     pipeline::{InputAxis, Origin, Pipeline, PipelineInput, Reader},
     sub_shuffle::{AxisSlice, round_outwards},
-    weighting::SourceAxis,
 };
 
 /// One shuffle of a plan, cut into sub-shuffles: what it reads, what it makes of each tile, and what
@@ -221,12 +220,10 @@ impl Stage {
             let Some(at) = own.along else {
                 return (1, part_length.unwrap_or(own.longest_chunk()));
             };
-            let at = match self.pipeline.source_axis(at) {
-                SourceAxis::Stage(at) => at,
-                SourceAxis::Whole(_, indices) => {
-                    let chunks = own.chunks_in(own.shifted(&indices));
-                    return (length(&chunks), input.stored_length(number, &chunks));
-                }
+            let source_axis = self.pipeline.source_axis(at);
+            let Some(at) = source_axis.stage_axis() else {
+                let chunks = own.chunks_in(own.shifted(&source_axis.indices(&(0..0))));
+                return (length(&chunks), input.stored_length(number, &chunks));
             };
             let (axis, fold) = (&self.axes[at], self.pipeline.fold().filter(|_| at == 0));
             let read: Vec<_> = match (&self.pipeline.reader, fold) {
@@ -236,7 +233,7 @@ impl Stage {
                 (_, Some(fold)) => {
                     axis.inputs_by_slice().flat_map(|periods| fold.steps_of(&periods)).collect()
                 }
-                _ => axis.inputs_by_slice().collect(),
+                _ => axis.inputs_by_slice().map(|own| source_axis.indices(&own)).collect(),
             };
             read.iter().map(|indices| own.shifted(indices)).fold((0, 0), |(count, len), indices| {
                 let clipped = part_length.map(|part| length(&round_outwards(&indices, part)));
@@ -248,10 +245,15 @@ impl Stage {
         // Each sub-shuffle reads a broadcast input anew.
         let is_broadcast = |at: &usize| {
             let mut along = input.axes.iter().filter_map(|own| own.along);
-            along.all(|along| self.pipeline.source_axis(along) != SourceAxis::Stage(*at))
+            along.all(|along| self.pipeline.source_axis(along).stage_axis() != Some(*at))
         };
+        // A large factor of a contraction is read anew for each box.
+        let selected = self.pipeline.source_region(&self.selection);
+        let is_kept =
+            self.pipeline.contraction().is_none() || input.size_if_kept(&selected).is_some();
+        let readings = if is_kept { AxisPlan::slices } else { AxisPlan::inputs_read };
         let repeats =
-            product((0..self.axes.len()).filter(is_broadcast).map(|at| self.axes[at].slices()));
+            product((0..self.axes.len()).filter(is_broadcast).map(|at| readings(&self.axes[at])));
         let (counts, lengths): (Vec<_>, Vec<_>) =
             input.axes.iter().enumerate().map(along).chain([(repeats, repeats)]).unzip();
         (product(counts), product(lengths))

@@ -17,7 +17,8 @@ use crate::{
     lower::{LoweredInput, LoweredStage, Target},
     options::ChunkSize,
     pipeline::{InputAxis, PipelineInput, Reader},
-    weighting::{MatrixAxes, SourceAxis, Weighting},
+    source_axes::SourceAxis,
+    weighting::{MatrixAxes, Weighting},
 };
 
 /// The input that may always lie behind a box that joins several chunks. All is fetched at once.

@@ -9,8 +9,8 @@ use gridshift_grid::{
 
 use super::{AxisSlice, SubShuffle};
 use crate::{
-    ChunkedRegion, Fold, InputAxis, Pipeline, PipelineInput,
-    weighting::{SourceAxis, Weighting},
+    ChunkedRegion, Contraction, Fold, InputAxis, Pipeline, PipelineInput,
+    source_axes::{SourceAxis, boxes_on, region_on},
 };
 
 /// In a join, small chunks are put together into boxes of at least this many elements.
@@ -20,16 +20,17 @@ const MIN_JOINED_BOX_ELEMENTS: u64 = 1 << 20;
 pub struct Boxes {
     /// The stage's fold, if it has one.
     pub fold: Option<Fold>,
-    /// The sparse weights that the stage applies, if any.
-    pub weighting: Option<Weighting>,
+    /// The axes of the map, unless they are the stage's.
+    map_axes: Option<Vec<SourceAxis>>,
+    contraction: Option<Contraction>,
     /// Whether each box holds only one input. [`SubShuffle::input`] says of which.
     pub is_joined: bool,
     /// The elements of the map that all boxes together are made from.
     pub source_region: Region,
     /// The most elements in a box.
     pub max_elements: u64,
-    /// The most elements in a step.
-    pub max_step_elements: u64,
+    /// A region that is as long as the longest step along each axis.
+    largest_step: Region,
     first: Region,
     /// Each grid of boxes. In a join each input has its own.
     grids: Vec<ChunkedRegion>,
@@ -43,21 +44,22 @@ impl Boxes {
             let along = |slice: &AxisSlice| (slice.input_indices(), slice.input_lengths());
             let (ranges, chunks) = slices.iter().map(along).unzip();
             let boxes = ChunkedRegion { region: Region(ranges), chunks };
-            pipeline.weighting().map(|weighting| of_map(&boxes, weighting)).unwrap_or(boxes)
+            pipeline.map_axes().map(|axes| boxes_on(axes, &boxes)).unwrap_or(boxes)
         };
         let grids: Vec<_> = sub_shuffle.grids().map(grid).collect();
         let longest = (0..grids[0].chunks.len()).map(|axis| {
             let steps = boxes_along(&grids[0], axis, fold).flatten();
-            steps.map(|step| length(&step)).max().unwrap_or(0)
+            0..steps.map(|step| length(&step)).max().unwrap_or(0)
         });
         let max_elements = sub_shuffle.largest_input_elements();
         Self {
             fold: fold.cloned(),
-            weighting: pipeline.weighting().cloned(),
+            map_axes: pipeline.map_axes().map(Vec::from),
+            contraction: pipeline.contraction().cloned(),
             is_joined,
             source_region: pipeline.source_region(&sub_shuffle.input_region()),
             max_elements,
-            max_step_elements: if is_joined { max_elements } else { product(longest) },
+            largest_step: Region(longest.collect()),
             first: sub_shuffle.input(0).region,
             grids,
         }
@@ -69,11 +71,12 @@ impl Boxes {
         let first = |axis| boxes_along(chunks, axis, None).flatten().next();
         Self {
             fold: None,
-            weighting: None,
+            map_axes: None,
+            contraction: None,
             is_joined: false,
             source_region: chunks.region.clone(),
             max_elements,
-            max_step_elements: max_elements,
+            largest_step: Region(chunks.chunks.iter().map(|along| 0..along.longest()).collect()),
             first: Region((0..chunks.chunks.len()).filter_map(first).collect()),
             grids: vec![chunks.clone()],
         }
@@ -84,10 +87,25 @@ impl Boxes {
         input.region == self.first
     }
 
+    /// The most elements in a step of the pipeline's input number `operand`.
+    pub fn max_step_elements(&self, operand: usize) -> u64 {
+        match &self.contraction {
+            Some(contraction) => contraction.step_of(operand, &self.largest_step).elements(),
+            None if self.is_joined => self.max_elements,
+            None => self.largest_step.elements(),
+        }
+    }
+
+    /// The elements of the map that the box `input` is made from, if the reader replaces axes.
+    pub fn map_region(&self, input: &Input) -> Option<Region> {
+        Some(region_on(self.map_axes.as_ref()?, &input.region))
+    }
+
     /// The steps of the box `input` in which the pipeline's input number `operand` is read.
     pub fn steps(&self, input: &Input, operand: usize) -> Vec<Region> {
-        if let Some(weighting) = &self.weighting {
-            return vec![weighting.map_region(&input.region)];
+        if let Some(region) = self.map_region(input) {
+            let own = self.contraction.as_ref().map(|own| own.step_of(operand, &region));
+            return vec![own.unwrap_or(region)];
         }
         let axes = &input.region.0;
         match (&self.fold, axes.split_last()) {
@@ -130,16 +148,6 @@ impl Boxes {
             boxes.map(move |steps| total(steps.map(count)))
         })
     }
-}
-
-/// The boxes of the map from which `weighting` makes a stage's `boxes`.
-fn of_map(boxes: &ChunkedRegion, weighting: &Weighting) -> ChunkedRegion {
-    let along = |axis: &SourceAxis| match axis {
-        SourceAxis::Stage(at) => boxes.chunks[*at].clone(),
-        SourceAxis::Whole(_, indices) => AxisChunks::from_lengths([length(indices)]),
-    };
-    let chunks = weighting.map_axes().iter().map(along).collect();
-    ChunkedRegion { region: weighting.map_region(&boxes.region), chunks }
 }
 
 /// The steps of each box along an `axis` of `grid`. They are never listed: 45 years have 394,488 hours.

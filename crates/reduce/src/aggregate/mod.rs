@@ -15,6 +15,7 @@
 mod accumulator;
 mod add;
 pub(crate) mod column;
+mod direct;
 mod exchange;
 mod page;
 mod presum;
@@ -25,6 +26,7 @@ mod superaccumulator;
 use self::{accumulator::BAD_STATE, column::PAGE_CELLS, state::DecodeBuffer};
 pub(crate) use self::{
     accumulator::{Accumulator, AccumulatorArgs, CellBytes, Scalar, Values},
+    direct::DirectAggregation,
     exchange::PartialAggregation,
     sender::PartialAggregate,
     state::Accumulators,

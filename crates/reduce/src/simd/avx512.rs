@@ -24,6 +24,8 @@ impl Avx512 {
 }
 
 impl Simd for Avx512 {
+    const HAS_32_REGISTERS: bool = true;
+
     #[inline]
     fn enable<R>(self, work: impl FnOnce() -> R) -> R {
         #[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl,bmi1,bmi2,popcnt")]

@@ -26,6 +26,9 @@ pub(crate) const WRITE_AHEAD_BYTES: usize = 2048;
 /// A token that exists only if the processor has an instruction set. The provided methods are the
 /// portable definitions of the operations.
 pub(crate) trait Simd: Copy {
+    /// Whether there are 32 registers of 8 `float64` each.
+    const HAS_32_REGISTERS: bool = false;
+
     /// Runs `work`, compiled for this instruction set as far as it is inlined.
     #[inline]
     fn enable<R>(self, work: impl FnOnce() -> R) -> R {

@@ -1,5 +1,7 @@
 //! Counting the missing values of an array, with the sums of their positions (journals 3802, 4260).
 
+use std::ops::Range;
+
 use gridshift_grid::{Encoding, Region, index::length};
 
 use super::decode::ValueDecoder;
@@ -60,6 +62,29 @@ impl MissingCounter {
         }
         found
     }
+
+    /// Like [`Self::count`], for the `elements` of `held` if they were repeated to fill `region`.
+    pub fn count_repeated(
+        &self,
+        (elements, held): (&[u8], &Region),
+        region: &Region,
+        counted: &Region,
+    ) -> [u128; 3] {
+        let Some(mut used) = region.intersect(counted) else { return [0; 3] };
+        let repeated = (0..held.0.len()).filter(|&axis| held.0[axis] != region.0[axis]);
+        let repeats: Vec<_> = repeated
+            .map(|axis| (axis, std::mem::replace(&mut used.0[axis], held.0[axis].clone())))
+            .collect();
+        let repeat = |[count, sum, squares]: [u128; 3], (axis, indices): (usize, Range<u64>)| {
+            let moves =
+                indices.map(|index| u128::from(weight(axis) * (index - held.0[axis].start)));
+            moves.fold([0; 3], |all, by| {
+                let squares = squares + by * (2 * sum + count * by);
+                [all[0] + count, all[1] + sum + count * by, all[2] + squares]
+            })
+        };
+        repeats.into_iter().fold(self.count(elements, held, &used), repeat)
+    }
 }
 
 /// The position of the element with this `number` in `region`.
@@ -104,4 +129,18 @@ fn a_count_is_the_sum_over_its_elements() {
             );
         }
     }
+}
+
+#[test]
+fn a_repeated_array_counts_as_its_copies_do() {
+    let missing_values = MissingCounter::new(&Encoding::plain(gridshift_grid::Dtype::F32));
+    let (row, counted) = ([1.0, f32::NAN, f32::NAN], Region(vec![6..9, 0..4, 2..3]));
+    let (held, region) = (Region(vec![5..6, 2..5, 1..2]), Region(vec![5..9, 2..5, 1..3]));
+    let copies = row.map(|value| [value; 2]).repeat(4);
+    let expected = missing_values.count(bytemuck::cast_slice(&copies), &region, &counted);
+    assert_eq!(expected[0], 3);
+    assert_eq!(
+        missing_values.count_repeated((bytemuck::cast_slice(&row), &held), &region, &counted),
+        expected
+    );
 }

@@ -252,9 +252,9 @@ impl<'a> Sizer<'a> {
         }
     }
 
-    /// The size of an input chunk as work. Sparse weights make a few bytes of very many.
+    /// The size of an input chunk as work. Sparse weights and contractions make a few bytes of very many.
     pub fn input_bytes(&self) -> u64 {
-        let middle = self.task.pipeline.weighting().map(|_| self.inputs as u32 / 2);
+        let middle = self.task.pipeline.replaces_axes().then_some(self.inputs as u32 / 2);
         let read =
             middle.and_then(|input| self.source.stored_size(&self.task.sub_shuffle.input(input)));
         read.map_or(0, |(_, bytes)| bytes).max(self.chunk_bytes)

@@ -32,6 +32,15 @@ impl Scenario {
         })
     }
 
+    /// Like [`Self::draw_with_formulas`], but each request has a contraction.
+    pub fn draw_with_pairs(seed: u64) -> Self {
+        Self::draw_with_requests(seed, |workload, rng| {
+            workload.draw_formulas(rng);
+            let columns = workload.grid.1 as usize;
+            workload.formulas = vec![Formula::draw_with_pairs(rng, workload.hours, columns)];
+        })
+    }
+
     /// Like [`Self::draw_with_formulas`], but each request selects with gaps.
     pub fn draw_with_gaps(seed: u64) -> Self {
         Self::draw_with_requests(seed, |workload, rng| {

@@ -68,6 +68,11 @@ fn random_sparse_weights_keep_every_promise() {
 }
 
 #[test]
+fn random_contractions_keep_every_promise() {
+    check_sweep_with_losses(0..80, Scenario::draw_with_pairs);
+}
+
+#[test]
 fn random_selections_with_gaps_keep_every_promise() {
     check_sweep_with_losses(0..80, Scenario::draw_with_gaps);
 }

@@ -1,6 +1,7 @@
 //! The graph of a bound plan: one node for each distinct array that it computes.
 
 mod axis;
+mod contracted;
 mod groups;
 mod weighted;
 
@@ -21,6 +22,7 @@ use serde::Serialize;
 pub use self::groups::AxisRole;
 pub(crate) use self::{
     axis::{Axis, AxisLabels},
+    contracted::{ContractedAxis, ContractedNode, ReducedFormula, insert_in_order},
     groups::{BlockedAxis, KeyedGroups, Periods, Role, Section},
     weighted::{MatrixNode, WeightedNode},
 };
@@ -81,6 +83,8 @@ pub(crate) enum NodeKind {
     Series { input: NodeId, axis: usize, function: SeriesFunction, across: Vec<(usize, Window)> },
     /// Sparse matrices that are applied to a map.
     Weighted(Box<WeightedNode>),
+    /// A reduction of several maps that are not broadcast against each other.
+    Contracted(Box<ContractedNode>),
     /// One of the arrays that a user's function returns.
     Function { call: Rc<FunctionNode>, output: usize },
     /// A selection from the result `whole`. `pushed_down` computes the same from less input, if
@@ -273,6 +277,7 @@ impl<'a> Graph<'a> {
             NodeKind::Function { call, .. } => vec![call.input],
             NodeKind::Aggregate(aggregate) => vec![aggregate.input],
             NodeKind::Weighted(weighted) => vec![weighted.input],
+            NodeKind::Contracted(contracted) => contracted.factors.clone(),
             NodeKind::Slice { whole, pushed_down } => {
                 vec![pushed_down.or(self.parts.get(&id).map(|part| part.node)).unwrap_or(*whole)]
             }

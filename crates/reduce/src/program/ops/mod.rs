@@ -3,6 +3,7 @@
 
 mod aggregate;
 mod bootstrap;
+mod filter;
 mod gaps;
 mod map;
 mod moments;

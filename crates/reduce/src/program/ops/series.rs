@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     Operation, TileArray,
     bootstrap::Bootstrap,
+    filter::Filter,
     gaps::{Interpolation, repeat_last},
     rolling::{
         Rolling,
@@ -54,6 +55,8 @@ pub enum SeriesFunction {
     /// The sum up to each element, of the elements in its group. The groups' numbers are given as
     /// arithmetic progressions: a start, a step and a count.
     GroupedCumsum(Vec<[u64; 3]>),
+    /// A weighted sum of the window around each element.
+    Filter(Filter),
 }
 
 impl fmt::Display for SeriesFunction {
@@ -67,6 +70,7 @@ impl fmt::Display for SeriesFunction {
             Self::InterpolateNa(how) => write!(f, "interpolate_na method={}", how.method),
             Self::GroupedCumsum(_) => f.write_str("cumsum of each group"),
             Self::Rolling(rolling) => rolling.fmt(f),
+            Self::Filter(filter) => write!(f, "filter of {} weights", filter.weights.len()),
             Self::Bootstrap(bootstrap) => {
                 write!(f, "bootstrap of percentile {}", bootstrap.percent)
             }
@@ -89,6 +93,10 @@ impl SeriesFunction {
             )),
             Self::Rolling(rolling) if !rolling.has_valid_level() => Err(InvalidRequest::Plan(
                 "a rolling quantile, and no other reduction, needs a level from 0 to 1".into(),
+            )),
+            Self::Filter(filter) if !filter.is_valid() => Err(InvalidRequest::Plan(
+                "a filter needs from 1 to 65,536 weights, and fewer than those `after` an element"
+                    .into(),
             )),
             Self::InterpolateNa(how) if !how.is_valid(len) => Err(InvalidRequest::Plan(
                 "an interpolation needs a positive step from each element to the next".into(),
@@ -116,13 +124,19 @@ impl SeriesFunction {
             Self::BfillUpTo(limit) => Some(Window { before: 0, after: *limit }),
             Self::InterpolateNa(how) => how.reach(),
             Self::Rolling(rolling) => Some(rolling.reach()),
+            Self::Filter(filter) => Some(filter.reach()),
         }
     }
 
     /// The most that [`apply`](Self::apply) allocates for a series of `len` values.
     fn work_bytes(&self, len: u64) -> u64 {
         match self {
-            Self::Ffill | Self::Bfill | Self::FfillUpTo(_) | Self::BfillUpTo(_) | Self::Cumsum => 0,
+            Self::Ffill
+            | Self::Bfill
+            | Self::FfillUpTo(_)
+            | Self::BfillUpTo(_)
+            | Self::Cumsum
+            | Self::Filter(_) => 0,
             Self::InterpolateNa(_) => Interpolation::work_bytes(len),
             Self::GroupedCumsum(runs) => 8 * group_count(runs),
             Self::Rolling(rolling) => rolling.work_bytes(len, 1),
@@ -144,6 +158,7 @@ impl SeriesFunction {
             }
             Self::Rolling(rolling) => rolling.apply(series, 1, range),
             Self::Bootstrap(bootstrap) => bootstrap.apply(series),
+            Self::Filter(filter) => filter.apply(series, 1),
         }
     }
 
@@ -156,6 +171,10 @@ impl SeriesFunction {
     ) -> Result<(), Error> {
         let width = table.len() / series.len();
         Cancellation::check()?;
+        if let Self::Filter(filter) = self {
+            filter.apply(table, width);
+            return Ok(());
+        }
         if matches!(self, Self::Rolling(rolling) if rolling_rows::apply(*rolling, table, width, range))
         {
             return Ok(());
@@ -180,7 +199,9 @@ impl SeriesFunction {
         let integers = |dtype, fill| Encoding { fill, ..Encoding::plain(dtype) };
         OutputArray::holding(&match (self, encoding.decoded) {
             (
-                Self::Bootstrap(_) | Self::Rolling(Rolling { reduction: Count | Quantile, .. }),
+                Self::Bootstrap(_)
+                | Self::Filter(_)
+                | Self::Rolling(Rolling { reduction: Count | Quantile, .. }),
                 _,
             ) => floats(Dtype::F64),
             (_, float) if float.is_float() => floats(float),

@@ -7,6 +7,7 @@ use super::{
     Climatology, Formula,
     concatenations::Concatenation,
     neighbourhoods::Neighbourhood,
+    pairs::Pairs,
     splits::Split,
     weights::Regions,
     windows::{Coarsening, Rolling},
@@ -81,6 +82,14 @@ impl Formula {
             ),
             _ => Self::OverTime(pick(rng, ["sum", "quantile"]), Some(Period::Month), weighted),
         }
+    }
+
+    /// Pairs of the rows of hours or of daily maxima, on a grid with so many `columns`. They may be reduced.
+    pub(crate) fn draw_with_pairs(rng: &mut impl Rng, hours: u64, columns: usize) -> Self {
+        let (operand, _) = Self::hours_or_daily_maxima(rng, hours);
+        let paired = Self::Paired(Pairs { is_dot: rng.random(), columns }, operand.into());
+        let name = pick(rng, [None, Some("max"), Some("sum"), Some("median")]);
+        paired.perhaps_reduced(rng, name)
     }
 
     /// Some of the hours, or of a daily result, reduced or as they are.

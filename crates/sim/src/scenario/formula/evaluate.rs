@@ -86,13 +86,19 @@ impl Formula {
             Self::Filled(operand) => operand.numpy_type().reduced("ffill"),
             Self::Concatenated(how, operand) => how.equivalent(operand).numpy_type(),
             Self::Split(how, operand) => how.equivalent(operand).numpy_type(),
-            Self::Weighted(..) => NumpyType::Wide,
+            Self::Weighted(..) | Self::Paired(..) => NumpyType::Wide,
             Self::Binary("greater", ..) => NumpyType::Bool,
             Self::Binary(_, first, second) => first.numpy_type().max(second.numpy_type()),
             Self::Anomaly(climatology, operand) => {
                 operand.numpy_type().max(operand.numpy_type().reduced(climatology.name))
             }
         }
+    }
+
+    /// The formula's values, with a `change` of the cells of each time step.
+    fn each_step(&self, input: &[Vec<f32>], change: impl Fn(&[f64]) -> Vec<f64>) -> Values {
+        let Values { hours, rows } = self.evaluate(input);
+        Values { hours, rows: rows.iter().map(|row| change(row)).collect() }
     }
 
     /// The formula's values, given the cells of each hour of the `input`.
@@ -126,11 +132,7 @@ impl Formula {
                 Values { hours: by.map(|_| hours), rows }
             }
             Self::OverSpace(name, operand) => {
-                let Values { hours, rows } = operand.evaluate(input);
-                Values {
-                    hours,
-                    rows: rows.into_iter().map(|row| vec![reduce(name, row.into_iter())]).collect(),
-                }
+                operand.each_step(input, |row| vec![reduce(name, row.iter().copied())])
             }
             Self::Concatenated(how, operand) => how.equivalent(operand).evaluate(input),
             Self::Split(how, operand) => how.equivalent(operand).evaluate(input),
@@ -173,9 +175,9 @@ impl Formula {
                 Values { hours, rows }
             }
             Self::Weighted(regions, operand) => {
-                let Values { hours, rows } = operand.evaluate(input);
-                Values { hours, rows: rows.iter().map(|cells| regions.evaluate(cells)).collect() }
+                operand.each_step(input, |row| regions.evaluate(row))
             }
+            Self::Paired(pairs, operand) => operand.each_step(input, |row| pairs.evaluate(row)),
             Self::Coarsened(blocks, operand) => {
                 let Values { hours, rows } = operand.evaluate(input);
                 let (firsts, rows): (Vec<_>, _) = blocks.evaluate(&rows).into_iter().unzip();

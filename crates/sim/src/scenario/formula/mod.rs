@@ -4,6 +4,7 @@ mod concatenations;
 mod draw;
 pub(crate) mod evaluate;
 mod neighbourhoods;
+mod pairs;
 mod precision;
 mod splits;
 mod weights;
@@ -18,6 +19,7 @@ use serde_json::{Value, json};
 use self::{
     concatenations::Concatenation,
     neighbourhoods::Neighbourhood,
+    pairs::Pairs,
     splits::Split,
     weights::Regions,
     windows::{Coarsening, Rolling},
@@ -51,6 +53,8 @@ pub enum Formula {
     Coarsened(Coarsening, Box<Self>),
     /// A weighted statistic of some regions.
     Weighted(Regions, Box<Self>),
+    /// Sums of the products of pairs of rows.
+    Paired(Pairs, Box<Self>),
     /// `subtract`, `add` or `greater`.
     Binary(&'static str, Box<Self>, Box<Self>),
     /// A climatology of the operand. It has a row for each group.
@@ -87,6 +91,7 @@ impl Formula {
             | Self::Near(_, operand)
             | Self::Coarsened(_, operand)
             | Self::Weighted(_, operand)
+            | Self::Paired(_, operand)
             | Self::Grouped(_, operand)
             | Self::Anomaly(_, operand) => operand.operands(),
         }
@@ -163,6 +168,10 @@ impl Formula {
             Self::Weighted(regions, operand) => {
                 let input = add(operand);
                 regions.operator(operators, input)
+            }
+            Self::Paired(pairs, operand) => {
+                let input = add(operand);
+                pairs.operator(operators, input)
             }
             Self::Coarsened(blocks, operand) => blocks.operator(add(operand), &call(blocks.name)),
             Self::Rolled(rolling, operand) => {
