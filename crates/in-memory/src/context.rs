@@ -1,6 +1,6 @@
 //! What all tasks of one question share.
 
-use std::sync::{Arc, atomic::AtomicU64};
+use std::sync::Arc;
 
 use gridshift_formats::Source;
 use gridshift_plan::{Origin, Stage, SubShuffle};
@@ -24,7 +24,8 @@ pub(crate) struct Context {
     pub outputs: Vec<Vec<Arc<TiledArray>>>,
     /// One for each thread. With small files, threads would queue for the lock of a shared one.
     pub watches: Vec<StoreWatch>,
-    pub inputs_read: AtomicU64,
+    /// How many inputs are done. One that a function is still to be called on counts in part.
+    pub inputs_done: Mutex<f64>,
     pub buffers: Buffers,
     pub fetch_limits: FetchLimits,
     /// The memory in which the sources of ended batches have worked.
@@ -53,7 +54,7 @@ impl Context {
             plan,
             stores,
             watches: (0..budget.threads.max(1)).map(|_| StoreWatch::default()).collect(),
-            inputs_read: AtomicU64::new(0),
+            inputs_done: Mutex::default(),
             buffers: Buffers::new(budget.memory_bytes),
             fetch_limits: FetchLimits {
                 turn: None,

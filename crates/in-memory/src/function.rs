@@ -1,12 +1,47 @@
 //! Finishing a tile with a user's function, in the same kind of child as on a node (journal 2131).
 
+use std::sync::Arc;
+
 use futures::executor::block_on;
 use gridshift_grid::Tile;
 use gridshift_reduce::{TileCounts, TileFunction};
-use gridshift_runtime::PythonChild;
+use gridshift_runtime::{ChildSpec, ForkServer, PythonChild};
+use gridshift_scheduler::JobPlan;
 use gridshift_shuffle::{Task, TileCall, child_spec};
+use parking_lot::Mutex;
 
 use crate::{Declined, context::Context};
+
+/// The fork servers of the last question that had any. Each ends by itself when it has long been idle.
+static SERVERS: Mutex<Vec<Arc<ForkServer>>> = Mutex::new(Vec::new());
+
+/// A child of `plan` for each set of modules that its functions import.
+fn importing(plan: &JobPlan) -> Vec<ChildSpec> {
+    let mut specs = Vec::<ChildSpec>::new();
+    for task in plan.largest() {
+        let spec = task.pipeline.program.function.as_ref().map(|own| child_spec(&task, own, 0));
+        let is_new = |spec: &ChildSpec| specs.iter().all(|known| known.imports != spec.imports);
+        let spec = spec.filter(|spec| !spec.imports.is_empty() && is_new(spec));
+        specs.extend(spec);
+    }
+    specs
+}
+
+/// The memory of the fork servers of `plan`.
+pub(crate) fn server_bytes(plan: &JobPlan) -> u64 {
+    gridshift_grid::index::total(importing(plan).iter().map(|spec| spec.import_bytes))
+}
+
+/// Has the modules of the functions of `plan` imported while its input is read.
+pub(crate) fn start_servers(plan: &JobPlan) {
+    let (specs, mut servers) = (importing(plan), SERVERS.lock());
+    servers.retain(|own| specs.is_empty() || specs.iter().any(|spec| own.serves(spec)));
+    for spec in specs {
+        if !servers.iter().any(|own| own.serves(&spec)) {
+            servers.extend(ForkServer::start(&spec, ()).ok());
+        }
+    }
+}
 
 /// Has `gather` write the arguments of `tile`, calls the function of `task`, and fills the `chunks`.
 pub(crate) fn finish(
@@ -18,7 +53,8 @@ pub(crate) fn finish(
 ) -> Result<TileCounts, Declined> {
     let (spec, idle) = (child_spec(task, function, 0), context.idle_children.lock().pop());
     let idle = idle.filter(|child| child.spec().covers(&spec));
-    let child = idle.map_or_else(|| PythonChild::new(spec), Ok);
+    let server = SERVERS.lock().iter().find(|own| own.serves(&spec)).cloned();
+    let child = idle.map_or_else(|| PythonChild::new(spec, server), Ok);
     let mut child = child.map_err(|error| Declined::Internal(error.to_string()))?;
     let call = TileCall::new(task, function, tile);
     let counts = match call.arguments(&mut child) {

@@ -21,10 +21,7 @@ mod sub_shuffle;
 mod tiled;
 mod versions;
 
-use std::{
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use gridshift_failure::Failure;
@@ -162,7 +159,7 @@ impl Question {
                 context.fail(Declined::SilentStore);
                 return Err(Declined::SilentStore);
             }
-            let share = context.inputs_read.load(Relaxed) as f64 / inputs;
+            let share = *context.inputs_done.lock() / inputs;
             progress((share * planned_bytes as f64) as u64, planned_bytes);
         }
     }
@@ -171,6 +168,7 @@ impl Question {
     fn compute(self) -> Result<Answer, Declined> {
         let (context, pool) = (&*self.context, thread_pool(self.threads)?);
         let mut records = Vec::new();
+        function::start_servers(&context.plan);
         for (sub_shuffles, batching) in self.stages {
             pool.in_place_scope(|scope| {
                 let start = |sub_shuffle| sub_shuffle::start(context, scope, sub_shuffle, batching);

@@ -6,7 +6,7 @@ use gridshift_reduce::{ExchangeOptions, TileCosts};
 use gridshift_scheduler::JobPlan;
 use gridshift_shuffle::{Task, child_bytes};
 
-use crate::{Budget, Declined, stores::Stores};
+use crate::{Budget, Declined, function, stores::Stores};
 
 /// The decoded input that a thread holds at once, unless one chunk is larger.
 const ROUND_BYTES: u64 = 8 << 20;
@@ -122,6 +122,7 @@ pub(crate) fn stages(
     for sub_shuffle in (0..physical.sub_shuffles()).map(|index| physical.sub_shuffle(index)) {
         stages[sub_shuffle.stage].0.push(sub_shuffle);
     }
+    let of_servers = function::server_bytes(plan);
     for task in plan.largest() {
         let (sub_shuffles, batching) = &mut stages[task.sub_shuffle.stage];
         let inputs = total(sub_shuffles.iter().map(|own| own.inputs().into()));
@@ -138,6 +139,7 @@ pub(crate) fn stages(
             of_thread.saturating_mul(threads),
             of_child.saturating_mul(children),
             blocks.saturating_mul(under_way),
+            of_servers,
         ];
         if total(bytes).saturating_add(held_bytes(physical)) > budget.memory_bytes {
             return Err(Declined::TooLarge("memory"));

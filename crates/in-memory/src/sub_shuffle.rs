@@ -3,12 +3,7 @@
 //! Batches wait in the pool's shared queue, in order. A complete tile goes to the queue of the thread
 //! that completed it. Threads empty those queues first, so blocks are freed as early as they can be.
 
-use std::{
-    collections::BTreeMap,
-    mem,
-    ops::Range,
-    sync::{Arc, atomic::Ordering::Relaxed},
-};
+use std::{collections::BTreeMap, mem, ops::Range, sync::Arc};
 
 use gridshift_formats::{Source, Wanted};
 use gridshift_plan::{Stage, SubShuffle};
@@ -122,6 +117,11 @@ impl<'a> Running<'a> {
         scope.spawn(move |scope| _ = running.context.run(|| work(&running, scope)));
     }
 
+    /// Counts so many inputs as `read`, and so many inputs' worth of tiles as `finished`.
+    fn add_progress(&self, read: f64, finished: f64) {
+        *self.context.inputs_done.lock() += self.task.pipeline.program.share_done(read, finished);
+    }
+
     /// Reads the inputs of one `batch`, and gives each tile that they overlap a block with this `number`.
     fn read(
         self: &Arc<Self>,
@@ -168,7 +168,7 @@ impl<'a> Running<'a> {
                     self.deliver(scope, tile, (sender(), chunks.len()), &inputs)?;
                 }
             }
-            context.inputs_read.fetch_add(inputs.len() as u64, Relaxed);
+            self.add_progress(inputs.len() as f64, 0.0);
         }
         context.spare_work.lock().push(work);
         drop(elements);
@@ -247,6 +247,7 @@ impl<'a> Running<'a> {
         for (output, chunk) in self.context.outputs[sub_shuffle.stage].iter().zip(chunks) {
             output.insert(&place, chunk);
         }
+        self.add_progress(0.0, f64::from(sub_shuffle.inputs()) / f64::from(sub_shuffle.tiles()));
         let (period, mut by_period) =
             (sub_shuffle.period_of(index), self.record.valid_by_period.lock());
         let periods = by_period.len().max(period + 1);

@@ -66,8 +66,8 @@ pub use layout::{
 };
 pub use output::{MinCount, OutputArray, output_arrays};
 pub use program::{
-    Aggregation, FunctionAxis, FunctionCode, Program, SeriesFunction, TileArray, TileFunction,
-    TileOp, Window, WindowTable,
+    Aggregation, FunctionArgument, FunctionAxis, FunctionCode, Program, SeriesFunction, TileArray,
+    TileFunction, TileOp, Window, WindowTable,
 };
 pub use registry::{
     EXAMPLE_REDUCTION, Finisher, ParameterKind, ParameterSpec, ParameterValue, QuantileMethod,

@@ -22,7 +22,7 @@ from contextvars import ContextVar
 from typing import Any
 
 INHERITED_VARIABLES = "HOME LANG LC_ALL LD_LIBRARY_PATH PATH PYTHONHOME PYTHONPATH TMPDIR TZ"
-"""What a child has of its node's environment, as in `crates/runtime/src/python/child.rs`."""
+"""What a child has of its node's environment, as in `crates/runtime/src/python/interpreter.rs`."""
 EVERY_VARIABLE = "*"
 """Stands for a function that lists or copies the whole environment."""
 _OPTIONS = {

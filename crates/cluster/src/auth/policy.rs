@@ -253,7 +253,7 @@ impl Policy {
     pub fn permit_functions(&self, caller: &Caller, request: &LogicalPlan) -> Result<(), Error> {
         match caller {
             Caller::User(user)
-                if request.has_functions() && !self.grants.functions.contains(user) =>
+                if request.has_users_code() && !self.grants.functions.contains(user) =>
             {
                 let problem = format!(
                     "{user} may not run Python functions on this cluster\n  A function has all the \

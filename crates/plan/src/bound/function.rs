@@ -1,17 +1,18 @@
-//! Binding a `Function`: its arguments are broadcast together, and each output has its new dimensions
-//! first and then those of the arguments that the function keeps (journal 140).
+//! Binding a `Function`: its arguments are lined up by their dimensions, and each output has its new
+//! dimensions first and then those of the arguments that the function keeps (journal 140).
 
 use std::{rc::Rc, slice};
 
-use gridshift_grid::{Dtype, Encoding, InvalidRequest};
-use gridshift_reduce::{Expr, FunctionAxis, MinCount, TileFunction};
+use gridshift_grid::{Dtype, Encoding, InvalidRequest, index::product};
+use gridshift_reduce::{Expr, FunctionArgument, FunctionAxis, MinCount, TileFunction};
 
 use super::{
     aggregate::count_of,
     array::{Array, AxisLink, check_dim},
-    graph::{Axis, FunctionNode, Graph, Node, NodeKind, TileLengths},
+    graph::{Axis, FunctionNode, Graph, Node, NodeKind, Role, TileLengths},
     links::rename_axis,
     map,
+    packed::{self, Arguments},
     reduced::Reducing,
 };
 use crate::{
@@ -56,9 +57,26 @@ pub(super) fn bind(
         return Err(invalid_operator(id, "its function asks for more memory than any node has"));
     }
     let reducing = reducing(graph, id, function, inputs)?;
-    let (input, call) = (&reducing.input, Rc::new(call(graph, id, function, inputs, &reducing)?));
-    let kept = graph.reduced_axes(input.node, &call.roles);
-    let reduced = reducing.reduced(graph, &call.roles)?.array;
+    let (input, mut call) = (&reducing.input, call(graph, id, function, inputs, &reducing)?);
+    let mut reduced = reducing.reduced(graph, &call.roles)?.array;
+    if function.grouping.is_none() {
+        pack(graph, &mut call, input, &map::operands_of(id, inputs)?)?;
+    }
+    let mut kept = graph.reduced_axes(call.input, &call.roles);
+    let mut chunks = (*input.chunks).clone();
+    chunks.retain(|dim, _| kept.iter().any(|axis| axis.dim == *dim));
+    // The packed dimensions that the outputs keep are layers of their tiles, which count from 0.
+    for (axis, _) in call.packed.iter().rev().filter(|(_, role)| role.is_kept()) {
+        let labels = graph.labels(axis).map(|all| all.take(axis.range.clone()));
+        kept.insert(0, graph.given_axis(&axis.dim, axis.len(), labels));
+        let link = reduced.links_mut().get_mut(&axis.dim).expect("an argument shows the axis");
+        link.relabelled.get_or_insert_with(|| axis.clone());
+    }
+    if call.function.outputs.iter().any(|(_, layers)| !(1..=MAX_LAYERS).contains(layers)) {
+        let problem = format!("an output must have 1 to {MAX_LAYERS} values for each cell");
+        return Err(invalid_operator(id, problem));
+    }
+    let (call, chunks) = (Rc::new(call), Rc::new(chunks));
     let operands: Vec<_> = inputs.iter().map(|input| input[0].derivation).collect();
     let bind_output = |(number, (output, array)): (usize, (&FunctionOutput, _))| {
         check_name(id, &output.name)?;
@@ -72,9 +90,6 @@ pub(super) fn bind(
             result.schema_mut().insert_dim(place, (new.dim.clone(), new.size), index);
             axes.insert(place, made);
         }
-        let mut chunks = (*input.chunks).clone();
-        chunks.retain(|dim, _| kept.iter().any(|axis| axis.dim == *dim));
-        let chunks = Rc::new(chunks);
         // A function returns no missing integers, so its fill value masks nothing.
         let encoding = gridshift_reduce::OutputArray::encoding(&array);
         let node = graph.add_node(Node {
@@ -86,7 +101,8 @@ pub(super) fn bind(
         let attributes = output.attributes.as_ref().map(|own| serde_json::json!(own).to_string());
         let derivation =
             graph.derive(Derivation::Function { operands: operands.clone(), attributes });
-        Ok(Array { variable: output.name.clone(), chunks, ..result.computed_as(node, derivation) })
+        let (variable, chunks) = (output.name.clone(), Rc::clone(&chunks));
+        Ok(Array { variable, chunks, ..result.computed_as(node, derivation) })
     };
     outputs.iter().zip(call.function.arrays()).enumerate().map(bind_output).collect()
 }
@@ -152,10 +168,11 @@ fn call(
     // The function reduces and groups its axes as an aggregate would.
     let groups = count_of(graph, reducing, MinCount::default(), false)?;
     let needs_nan = graph.has_empty_group(&groups.roles);
-    let outputs = function.outputs.iter().map(|output| output_type(id, output, needs_nan));
-    let numpy_type = |input: &&[Array]| {
+    let outputs = function.outputs.iter().map(|output| output_type(output, needs_nan));
+    let argument = |input: &&[Array]| {
         let encoding = &graph.nodes[input[0].node].encoding;
-        (!encoding.is_boolean).then_some(encoding.decoded)
+        let dims = input[0].schema.dim_names().cloned().collect();
+        FunctionArgument { dtype: (!encoding.is_boolean).then_some(encoding.decoded), dims }
     };
     let axes = &graph.nodes[input.node].axes;
     let function_axis = |Axis { dim, range, .. }: &Axis| FunctionAxis {
@@ -168,15 +185,60 @@ fn call(
         operator: id,
         input: input.node,
         roles: groups.roles,
+        packed: Vec::new(),
         chunks: tile_lengths(function, input, axes)?,
         function: TileFunction {
             code: function.code.clone(),
             axes: axes.iter().map(function_axis).collect(),
-            arguments: inputs.iter().map(numpy_type).collect(),
+            arguments: inputs.iter().map(argument).collect(),
+            packed: Vec::new(),
             outputs: outputs.collect::<Result<_, _>>()?,
             needs_exact_blocks: *needs_exact_blocks,
         },
     })
+}
+
+/// Has `call` read its `arguments` packed, if that costs much less than their `broadcast`.
+fn pack(
+    graph: &mut Graph,
+    call: &mut FunctionNode,
+    broadcast: &Array,
+    arguments: &[Array],
+) -> Result<(), InvalidRequest> {
+    let FunctionNode { input, roles, packed, chunks, function, .. } = call;
+    let all = graph.nodes[*input].axes.iter().zip(roles.iter());
+    let shown = all.filter(|(axis, _)| broadcast.schema.has_dim(&axis.dim));
+    let (axes, shown_roles): (Vec<_>, Vec<_>) =
+        shown.map(|(axis, role)| (axis.clone(), role.clone())).unzip();
+    let role_of =
+        |dim: &String| axes.iter().position(|axis| axis.dim == *dim).map(|at| &shown_roles[at]);
+    let is_whole = |axis: &Axis| {
+        role_of(&axis.dim) == Some(&Role::Collapsed)
+            || matches!(chunks.get(&axis.dim), Some((ChunkSize::All, _)))
+    };
+    let arguments = Arguments { arrays: arguments, axes: axes.clone() };
+    let chosen = arguments.axes_to_pack(is_whole, !function.needs_exact_blocks);
+    if chosen.is_empty() {
+        return Ok(());
+    }
+    *input = arguments.pack(graph, &chosen, is_whole)?;
+    if !needs_no_decoding(&graph.nodes[*input].encoding) {
+        *input = graph.add_node(packed::decoding(graph, *input)?)?;
+    }
+    let (first, others) = graph.nodes[*input].axes.split_first().expect("it has the packed axis");
+    let role = |axis: &Axis| role_of(&axis.dim).expect("the axis is shown").clone();
+    *roles = [Role::Collapsed].into_iter().chain(others.iter().map(role)).collect();
+    *packed = chosen.iter().map(|axis| (axis.clone(), role(axis))).collect();
+    chunks.retain(|dim, _| others.iter().any(|axis| axis.dim == *dim));
+
+    function.axes.retain(|own| others.iter().any(|axis| axis.dim == own.dim));
+    let dim = first.dim.clone();
+    function.axes.insert(0, FunctionAxis { dim, origin: 0, positions: None, is_core: true });
+    function.packed = chosen.iter().map(|axis| (axis.dim.clone(), axis.len())).collect();
+    let kept =
+        product(packed.iter().filter(|(_, role)| role.is_kept()).map(|(axis, _)| axis.len()));
+    function.outputs.iter_mut().for_each(|(_, layers)| *layers = layers.saturating_mul(kept));
+    Ok(())
 }
 
 /// The tile lengths that `function` needs along the `axes` of `input`.
@@ -206,16 +268,11 @@ fn tile_lengths(
 
 /// The type and the layers of `output`. As in xarray, an empty period turns integers into floats.
 fn output_type(
-    id: OperatorId,
     output: &FunctionOutput,
     needs_nan: bool,
 ) -> Result<(Option<Dtype>, u64), InvalidRequest> {
     let dtype = (output.dtype != "bool").then(|| output.dtype.parse()).transpose()?;
-    let layers = gridshift_grid::index::product(output.new_dims.iter().map(|new| new.size));
-    if !(1..=MAX_LAYERS).contains(&layers) {
-        let problem = format!("an output must have 1 to {MAX_LAYERS} values for each cell");
-        return Err(invalid_operator(id, problem));
-    }
+    let layers = product(output.new_dims.iter().map(|new| new.size));
     let holds_nan = dtype.is_some_and(Dtype::is_float);
     Ok((if needs_nan && !holds_nan { Some(Dtype::F64) } else { dtype }, layers))
 }

@@ -21,6 +21,7 @@ mod lookup;
 mod map;
 mod operators;
 pub(crate) mod other_periods;
+mod packed;
 mod partial_sums;
 pub(crate) mod parts;
 pub(crate) mod periods;
@@ -54,10 +55,11 @@ pub(crate) fn bind<'a>(
     dataset: &'a Dataset,
     plan: &LogicalPlan,
     is_for_updates: bool,
-    stores_functions: bool,
+    (stores_functions, stages_arguments): (bool, bool),
 ) -> Result<(Graph<'a>, BoundResult), InvalidRequest> {
     let mut graph = Graph::new(dataset);
     (graph.is_for_updates, graph.stores_functions) = (is_for_updates, stores_functions);
+    graph.stages_arguments = stages_arguments;
     let (graph, yielded) = bind_operators(graph, plan)?;
     let outputs = plan.write().outputs.iter();
     let inputs: Vec<_> = outputs.map(|output| &yielded[output.input][..]).collect();

@@ -136,6 +136,12 @@ impl LogicalPlan {
     }
 
     /// Whether the plan runs a user's code.
+    pub fn has_users_code(&self) -> bool {
+        let is_users = |operator: &Operator| matches!(operator, Operator::Function(function) if !function.code.is_method());
+        self.operators.iter().any(is_users)
+    }
+
+    /// Whether the plan runs Python: a user's code, or a method of xarray.
     pub fn has_functions(&self) -> bool {
         self.operators.iter().any(|operator| matches!(operator, Operator::Function(_)))
     }

@@ -449,7 +449,8 @@ pub struct Series {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Function {
-    /// The arguments, which are broadcast as a [`Map`]'s operands are. Each must yield one array.
+    /// The arguments, each of which must yield one array. They must have the same labels along the
+    /// dimensions that they share, and each keeps its own.
     pub inputs: Vec<OperatorId>,
     /// The core dimensions that the function reduces.
     #[serde(default)]

@@ -31,6 +31,7 @@ use crate::bound::{
     graph::{Axis, AxisLabels, Graph, NodeId, NodeKind, Operand, Role, TileLengths, key},
     write::Written,
 };
+use crate::options::ChunkSize;
 
 /// A stage, before it is cut into tiles.
 #[derive(Clone)]
@@ -172,8 +173,15 @@ impl Lowering<'_> {
                 || !graph.stores_functions
                 || *chunks == graph.nodes[target.node].chunks
         };
+        // And so do chunks along a packed dimension, which a tile has whole.
+        let has_whole_layers = |shuffle: &&Shuffle| {
+            let mut packed = shuffle.function.iter().flat_map(|call| &call.packed);
+            let is_cut = |dim| chunks.get(dim).is_some_and(|(size, _)| *size != ChunkSize::All);
+            target.written.is_none()
+                || !packed.any(|(axis, role)| role.is_kept() && is_cut(&axis.dim))
+        };
         let on_tile = self.placements.shuffle_of(target.node);
-        let on_tile = on_tile.filter(has_chunks).filter(is_only_call);
+        let on_tile = on_tile.filter(has_chunks).filter(is_only_call).filter(has_whole_layers);
         let (shuffle, id) = if let Some(shuffle) = on_tile {
             (shuffle.clone(), *self.draft_ids.entry(key(&(shuffle, &**chunks))).or_insert(next))
         } else {

@@ -156,7 +156,9 @@ impl<'a> Placements<'a> {
                         .map_or(id, |node| placements.resolve(node));
                     let part = graph.parts.get(&id).filter(|_| !is_shared);
                     stored = part.map_or(*whole, |part| part.node);
-                    placements.depth(*whole)
+                    // A map is stored only for its slices, by a stage that must come before theirs.
+                    let is_map = matches!(graph.nodes[*whole].kind, NodeKind::Map { .. });
+                    placements.depth(*whole) + u32::from(is_map)
                 }
             };
             placements.resolved.push(resolved);

@@ -195,9 +195,10 @@ impl StageBuilder<'_> {
             may_coalesce: exact.is_none(),
             keeps_values: loads_tiles
                 || reductions.any(|reduction| reduction.spec().is_order_statistic()),
-            calls_function_on_series: function
-                .zip(lowered.outer)
-                .is_some_and(|(function, time)| function.axes[time].is_core),
+            calls_function_on_series: function.is_some_and(|function| {
+                let has_core = || function.axes.iter().any(|axis| axis.is_core);
+                lowered.outer.map_or_else(has_core, |time| function.axes[time].is_core)
+            }),
             layout: PeriodLayout {
                 is_rectilinear: self.write.layout == Layout::Rectilinear,
                 may_split: self.may_split && !is_intermediate,
@@ -209,8 +210,14 @@ impl StageBuilder<'_> {
             } else if has_window {
                 // The owner holds the blocks, the gathered tile, and two copies of a group's windows.
                 4 * pipeline.element_bytes()
-            } else if function.is_some() {
-                FUNCTION_TILE_DIVISOR * pipeline.element_bytes()
+            } else if let Some(function) = function {
+                // A child holds a tile's results too, which are the larger part after upsampling.
+                let axes = lowered.axes.iter().zip(&lowered.roles);
+                let cell =
+                    product(axes.filter(|(_, role)| !role.is_kept()).map(|(axis, _)| axis.len()));
+                let results =
+                    total(function.arrays().map(|array| array.cell_bytes())) / cell.max(1);
+                FUNCTION_TILE_DIVISOR * pipeline.element_bytes().max(results / 2)
             } else {
                 pipeline.element_bytes()
             },

@@ -144,9 +144,18 @@ fn selections_by_label(plan: &LogicalPlan) -> Vec<Sel> {
 
 /// The axes of its input along which the node `id` combines elements, each with its role if it has one.
 fn combined_axes<'a>(graph: &'a Graph, id: NodeId) -> Vec<(&'a Axis, Option<&'a Role>)> {
+    let mut packed = &[][..];
     let (input, roles) = match &graph.nodes[id].kind {
         NodeKind::Aggregate(aggregate) => (aggregate.input, &aggregate.roles),
-        NodeKind::Function { call, .. } => (call.input, &call.roles),
+        // Like a series, a method may keep an axis along which it combines elements.
+        NodeKind::Function { call, .. } if call.function.code.is_method() => {
+            let axes = graph.nodes[call.input].axes.iter().zip(&call.function.axes);
+            return axes.filter(|(_, own)| own.is_core).map(|(axis, _)| (axis, None)).collect();
+        }
+        NodeKind::Function { call, .. } => {
+            packed = &call.packed;
+            (call.input, &call.roles)
+        }
         NodeKind::Series { input, axis, across, .. } => {
             let places = across.iter().map(|(at, _)| at).chain([axis]);
             return places.map(|&at| (&graph.nodes[*input].axes[at], None)).collect();
@@ -160,7 +169,8 @@ fn combined_axes<'a>(graph: &'a Graph, id: NodeId) -> Vec<(&'a Axis, Option<&'a 
         }
         _ => return Vec::new(),
     };
-    let all = graph.nodes[input].axes.iter().zip(roles);
+    let all = graph.nodes[input].axes.iter().zip(roles).skip((!packed.is_empty()).into());
+    let all = all.chain(packed.iter().map(|(axis, role)| (axis, role)));
     all.filter(|(_, role)| !role.is_kept()).map(|(axis, role)| (axis, Some(role))).collect()
 }
 

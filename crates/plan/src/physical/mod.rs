@@ -57,7 +57,7 @@ pub use self::{
 };
 use crate::{
     bound,
-    logical::{LogicalPlan, literal::split_qualified_name},
+    logical::{LogicalPlan, literal::split_qualified_name, operator::Operator},
     lower::{lower, repeats_a_call},
     options::{ArrayEncoding, ZarrFormat},
     pipeline::{Origin, Pipeline, PipelineInput, Reader},
@@ -133,9 +133,11 @@ fn bind_calling_once<'a>(
     dataset: &'a Dataset,
     logical: &LogicalPlan,
     is_for_updates: bool,
+    stages_arguments: bool,
 ) -> Result<(bound::graph::Graph<'a>, bound::write::BoundResult), InvalidRequest> {
     let bind = |stores_functions| {
-        let (mut graph, result) = bound::bind(dataset, logical, is_for_updates, stores_functions)?;
+        let stored = (stores_functions, stages_arguments);
+        let (mut graph, result) = bound::bind(dataset, logical, is_for_updates, stored)?;
         bound::parts::find(&mut graph, result.arrays.iter().map(|written| written.node));
         Ok::<_, InvalidRequest>((graph, result))
     };
@@ -168,12 +170,37 @@ impl PhysicalPlan {
         })
     }
 
+    /// The arguments of functions are read in place, unless their chunks differ so much that it is
+    /// cheaper to store them in the same chunks first (journal 4420).
     fn planned(
         dataset: &Dataset,
         logical: &LogicalPlan,
         is_for_updates: bool,
     ) -> Result<Self, InvalidRequest> {
-        let (mut graph, result) = bind_calling_once(dataset, logical, is_for_updates)?;
+        let plan =
+            |stages_arguments| Self::lowered(dataset, logical, is_for_updates, stages_arguments);
+        let in_place = plan(false);
+        let has_several = |operator: &Operator| matches!(operator, Operator::Function(function) if function.inputs.len() > 1);
+        if !logical.operators().iter().any(has_several) {
+            return in_place;
+        }
+        match (in_place, plan(true)) {
+            // What is stored is written too, which adds half to what is read.
+            (Ok(in_place), Ok(staged)) if in_place.bytes_read / 3 <= staged.bytes_read / 2 => {
+                Ok(in_place)
+            }
+            (in_place, staged) => staged.or(in_place),
+        }
+    }
+
+    fn lowered(
+        dataset: &Dataset,
+        logical: &LogicalPlan,
+        is_for_updates: bool,
+        stages_arguments: bool,
+    ) -> Result<Self, InvalidRequest> {
+        let (mut graph, result) =
+            bind_calling_once(dataset, logical, is_for_updates, stages_arguments)?;
         file_gaps::check(&graph, logical, result.arrays.iter().map(|written| written.node))?;
         let (stages, firsts) = match stages_of(&graph, logical, &result) {
             // A part has other chunks than its whole, and so may pass a limit that the whole does not.
@@ -284,7 +311,8 @@ impl PhysicalPlan {
         SubShuffle { index, stage: stage_index, part, label, siblings, slices, joined, period_axis }
     }
 
-    fn stage_at(&self, index: u64) -> usize {
+    /// The number of the stage that has the sub-shuffle with this `index`.
+    pub fn stage_at(&self, index: u64) -> usize {
         self.firsts.partition_point(|first| *first <= index) - 1
     }
 

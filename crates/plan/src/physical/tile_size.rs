@@ -66,7 +66,7 @@ pub(super) struct TileRules {
     pub may_coalesce: bool,
     /// Whether the stage calls a user's function.
     pub calls_function: bool,
-    /// Whether the stage calls a user's function that has time among its core dimensions.
+    /// Whether the stage calls a user's function that has core dimensions, and is not cut along time.
     pub calls_function_on_series: bool,
     pub layout: PeriodLayout,
     /// The size of one shuffled element.

@@ -22,9 +22,10 @@ use crate::{
 
 /// The most elements that a function is called with at once, if it can take part of a tile. Its
 /// temporary arrays then stay small, and a call still costs far more than Python's overhead.
-const MAX_BLOCK_ELEMENTS: u64 = 1 << 20;
+const DEFAULT_BLOCK_ELEMENTS: u64 = 1 << 20;
 
-/// A pickled Python function, and the limits of the process that runs it. No node unpickles it.
+/// A pickled Python function or a method of xarray, and the limits of the process that runs it. Only that
+/// process reads either.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct FunctionCode {
@@ -38,18 +39,35 @@ pub struct FunctionCode {
     /// the pickle, it is the same in every Python process.
     pub fingerprint: String,
     /// The pickle, compressed with zlib and written in Base64.
+    #[serde(default)]
     pub pickle: Shared<String>,
+    /// The installed modules that unpickling imports, and that a node may import once for many children.
+    #[serde(default)]
+    pub imports: Vec<String>,
+    /// A call of one of xarray's methods, as JSON. If there is one, the pickle, its imports and the
+    /// client's Python are not used (journal 4421).
+    #[serde(default)]
+    pub method: Shared<String>,
     /// The path of the client's Python.
+    #[serde(default)]
     pub python: String,
     /// The private memory that the process may have, before [`Self::bytes_per_element`] is added.
     pub memory_bytes: u64,
     /// The further memory for each element that the function is called with.
     pub bytes_per_element: u64,
+    /// The most elements of all arguments together in one call, if a tile can be cut.
+    #[serde(default)]
+    pub block_elements: Option<u64>,
     /// How long the function may take for one tile.
     pub timeout_s: u32,
 }
 
 impl FunctionCode {
+    /// Whether this calls a method of xarray, and so runs no code of its user's.
+    pub fn is_method(&self) -> bool {
+        !self.method.is_empty()
+    }
+
     /// Only what decides the function's results. So a job can resume with more memory or time.
     #[must_use]
     pub fn identity(&self) -> Self {
@@ -65,13 +83,25 @@ pub struct TileFunction {
     pub code: FunctionCode,
     /// The axes of the stage.
     pub axes: Vec<FunctionAxis>,
-    /// The type that xarray would give each argument. `None` for booleans.
-    pub arguments: Vec<Option<Dtype>>,
-    /// The type of each array that the function returns, as in `arguments`, and its layers.
+    /// The arguments.
+    pub arguments: Vec<FunctionArgument>,
+    /// If the arguments lie one after another along the first axis, the dimensions that this axis
+    /// stands for, with their lengths. Each argument has its own among them, in C order.
+    pub packed: Vec<(String, u64)>,
+    /// The type of each array that the function returns, or `None` for booleans, and its layers.
     pub outputs: Vec<(Option<Dtype>, u64)>,
     /// Whether the function's results may depend on how its input is cut into blocks. It then gets
     /// exactly the chunks that the plan asks for.
     pub needs_exact_blocks: bool,
+}
+
+/// One argument of a [`TileFunction`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FunctionArgument {
+    /// The type that xarray would give the argument. `None` for booleans.
+    pub dtype: Option<Dtype>,
+    /// The argument's own dimensions. The function gets it with length 1 along the others.
+    pub dims: Vec<String>,
 }
 
 /// One axis of a [`TileFunction`]'s arguments.
@@ -96,6 +126,11 @@ impl FunctionAxis {
 }
 
 impl TileFunction {
+    /// How many arrays the stage shuffles: each argument, or one that holds them all.
+    pub fn shuffled_arrays(&self) -> usize {
+        if self.packed.is_empty() { self.arguments.len() } else { 1 }
+    }
+
     /// The arrays that the function returns.
     pub fn arrays(&self) -> impl Iterator<Item = OutputArray> {
         self.outputs.iter().map(|&(numpy_type, layers)| {
@@ -110,20 +145,21 @@ impl TileFunction {
         })
     }
 
-    /// The most elements of each argument that the function is called with at once, in `tile`.
+    /// The most elements of each shuffled array that the function is called with at once, in `tile`.
     pub fn block_elements(&self, tile: &Tile) -> u64 {
         if self.needs_exact_blocks {
             return tile.region.elements();
         }
         let axes = self.axes.iter().zip(tile.region.shape());
         let cell = product(axes.filter(|(axis, _)| axis.is_core).map(|(_, len)| len));
-        (MAX_BLOCK_ELEMENTS / self.arguments.len() as u64).min(tile.region.elements()).max(cell)
+        let wanted = self.code.block_elements.unwrap_or(DEFAULT_BLOCK_ELEMENTS);
+        (wanted / self.shuffled_arrays() as u64).min(tile.region.elements()).max(cell)
     }
 
     /// The private memory that the function's process may have for `tile`.
     pub fn memory_bytes(&self, tile: &Tile) -> u64 {
         let FunctionCode { memory_bytes, bytes_per_element, .. } = self.code;
-        let arguments = self.arguments.len() as u64;
+        let arguments = self.shuffled_arrays() as u64;
         memory_bytes + product([self.block_elements(tile), arguments, bytes_per_element])
     }
 
@@ -132,7 +168,7 @@ impl TileFunction {
         let codec = BitPacking(ValueDecoder::new(encoding, false));
         Arc::new(GatherArguments {
             gather: Computation::new(encoding, &[]).exchange(ExchangeOptions::default()),
-            format: ContainerFormat { parts: self.arguments.len(), codec },
+            format: ContainerFormat { parts: self.shuffled_arrays(), codec },
             element_bytes: encoding.dtype.bytes(),
         })
     }

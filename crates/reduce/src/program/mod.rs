@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use self::{branches::Branches, tile_ops::WithTileOps, window::Windowed};
 pub use self::{
-    function::{FunctionAxis, FunctionCode, TileFunction},
+    function::{FunctionArgument, FunctionAxis, FunctionCode, TileFunction},
     ops::{SeriesFunction, TileOp},
     window::{Window, WindowTable},
 };
@@ -92,8 +92,15 @@ impl Program {
     /// How many variables each input chunk holds, one after the other: two for a covariance.
     pub fn arguments(&self) -> usize {
         let reductions = self.branches.iter().flat_map(|branch| &branch.reductions);
-        let of_function = self.function.iter().map(|function| function.arguments.len());
+        let of_function = self.function.iter().map(TileFunction::shuffled_arrays);
         reductions.map(|reduction| reduction.spec().inputs).chain(of_function).max().unwrap_or(1)
+    }
+
+    /// How much of some work is done, if so much has been `read`, and so much `finished` at the owners.
+    /// Reading is most of the work, unless Python is called.
+    pub fn share_done(&self, read: f64, finished: f64) -> f64 {
+        let reading = if self.function.is_some() { 0.1 } else { 1.0 };
+        reading * read + (1.0 - reading) * finished
     }
 
     /// All arrays of a tile, for elements of this `encoding`. Panics if the types of a map are wrong.

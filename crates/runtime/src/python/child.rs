@@ -1,13 +1,12 @@
 //! One Python child: its start, its calls and its end.
 
 use std::{
-    env,
     ffi::OsString,
     fs::File,
     io,
     os::{fd::OwnedFd, unix::net},
-    path::Path,
-    process::{ExitStatus, Stdio},
+    process::ExitStatus,
+    sync::Arc,
     time::Duration,
 };
 
@@ -17,38 +16,15 @@ use rustix::process::{
 };
 use tokio::{
     io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
-    net::UnixStream,
-    process::{Child, ChildStdin, Command},
+    net::{UnixStream, unix::pipe},
+    process::{Child, Command},
     time::{sleep, timeout},
 };
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{footprint, shared_memory};
+use super::{ForkServer, footprint, fork_server::Fork, interpreter, shared_memory};
 use crate::{sandbox::crash::read_tail, send_descriptor};
 
-/// The variables that a child inherits. All others may hold secrets.
-const INHERITED: [&str; 9] = [
-    "HOME",
-    "LANG",
-    "LC_ALL",
-    "LD_LIBRARY_PATH",
-    "PATH",
-    "PYTHONHOME",
-    "PYTHONPATH",
-    "TMPDIR",
-    "TZ",
-];
-/// The variables that keep numerical libraries to one thread. A child stands for one core.
-const THREAD_COUNTS: [&str; 5] = [
-    "MKL_NUM_THREADS",
-    "NUMBA_NUM_THREADS",
-    "NUMEXPR_NUM_THREADS",
-    "OMP_NUM_THREADS",
-    "OPENBLAS_NUM_THREADS",
-];
-/// Allocations up to this size come from the heap, and twice as much stays there when it is freed. So
-/// a function's temporary arrays do not cost a page fault for each page in each call.
-const HEAP_ALLOCATION_BYTES: u64 = 32 << 20;
 /// The longest response, which is mostly a traceback.
 const MAX_RESPONSE_BYTES: u64 = 64 << 10;
 /// How much is kept of the end of a child's output. `faulthandler` ends with a list of all extension
@@ -62,16 +38,22 @@ const LAST_WORDS_TIMEOUT: Duration = Duration::from_secs(5);
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// What a child runs, and within which limits.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ChildSpec {
     /// The job and the stage that the child works for. It never works for another.
     pub owner: (u64, usize),
     /// The client's Python, which is used if it exists here and `GRIDSHIFT_PYTHON` names no other.
     pub python: String,
-    /// Python code that defines `respond(pickle, request, shared_memory)`.
+    /// Python code that defines `respond(load, request, shared_memory)`.
     pub program: &'static str,
-    /// The user's function, which only the program reads.
-    pub pickle: String,
+    /// Python code that defines `load(code)`. The program gets that, with its argument bound.
+    pub loader: &'static str,
+    /// What is called, which only the loader reads.
+    pub code: String,
+    /// The installed modules that loading imports, and that a [`ForkServer`] may import in its place.
+    pub imports: Vec<String>,
+    /// The most memory that Python takes with those imports.
+    pub import_bytes: u64,
     /// The most private memory that the child may map (`RLIMIT_DATA`).
     pub memory_bytes: u64,
     /// The size of the shared memory.
@@ -102,6 +84,7 @@ pub enum ChildError {
 /// after a failure.
 pub struct PythonChild {
     spec: ChildSpec,
+    server: Option<Arc<ForkServer>>,
     process: Option<Process>,
     file: File,
     shared: MmapMut,
@@ -109,21 +92,27 @@ pub struct PythonChild {
 
 /// Dropping this kills the process, and all that it has started in its group.
 struct Process {
-    child: Child,
-    group: Pid,
+    handle: Handle,
     socket: BufReader<UnixStream>,
     /// What must be sent before the first request.
     setup: Option<String>,
     output: AbortOnDropHandle<io::Result<String>>,
     /// The child is killed by the kernel when this pipe closes.
-    lifeline: Option<ChildStdin>,
+    lifeline: Option<io::PipeWriter>,
+}
+
+/// A process that leads its group.
+enum Handle {
+    Spawned(Child, Pid),
+    Forked(Fork),
 }
 
 impl PythonChild {
-    /// Makes the shared memory. The caller has reserved it, and the child's own.
-    pub fn new(spec: ChildSpec) -> io::Result<Self> {
+    /// Makes the shared memory. The caller has reserved it, and the child's own. The process is a fork of
+    /// the `server`, if there is one and it can.
+    pub fn new(spec: ChildSpec, server: Option<Arc<ForkServer>>) -> io::Result<Self> {
         let (file, shared) = shared_memory::create(spec.shared_bytes)?;
-        Ok(Self { spec, process: None, file, shared })
+        Ok(Self { spec, server, process: None, file, shared })
     }
 
     /// What the child runs.
@@ -141,15 +130,19 @@ impl PythonChild {
         let mut process = if let Some(process) = self.process.take() {
             process
         } else {
-            let python = self.python();
-            self.start(&python).map_err(|error| ChildError::Start(python, error))?
+            let python = interpreter::path(&self.spec.python);
+            self.start(&python, deadline).await.map_err(|error| match error.kind() {
+                io::ErrorKind::TimedOut => ChildError::TimedOut("It was still importing.\n".into()),
+                _ => ChildError::Start(python, error),
+            })?
         };
-        let (group, max_bytes) = (process.group, self.spec.memory_bytes + self.spec.shared_bytes);
+        let (group, max_bytes) =
+            (process.handle.id(), self.spec.memory_bytes + self.spec.shared_bytes);
         let response = tokio::select! {
             biased;
             response = timeout(deadline, process.exchange(request)) => response,
             bytes = footprint::until_above(group, max_bytes) => {
-                kill_process_group(group, Signal::KILL).ok();
+                process.handle.kill();
                 let (status, output) = process.end().await;
                 let excess = format!(
                     "It was stopped at {} MiB, with its shared memory and its subprocesses.\n",
@@ -169,49 +162,40 @@ impl PythonChild {
             }
             Err(_) => {
                 // Python's `faulthandler` then prints where the function was.
-                kill_process(process.group, Signal::ABORT).ok();
+                process.handle.abort();
                 Err(ChildError::TimedOut(process.end().await.1))
             }
         }
     }
 
-    fn python(&self) -> OsString {
-        let clients = Path::new(&self.spec.python).is_file().then(|| (&self.spec.python).into());
-        env::var_os("GRIDSHIFT_PYTHON").or(clients).unwrap_or_else(|| "python3".into())
-    }
-
-    fn start(&self, python: &OsString) -> io::Result<Process> {
+    /// A server whose imports take longer than `deadline` is an error.
+    async fn start(&self, python: &OsString, deadline: Duration) -> io::Result<Process> {
         let (socket, childs_socket) = net::UnixStream::pair()?;
         send_descriptor(&socket, &self.file)?;
         socket.set_nonblocking(true)?;
-        let mut child = Command::new(python)
-            .args(["-P", "-u", "-c", include_str!("start.py")])
-            .env_clear()
-            .envs(INHERITED.iter().filter_map(|name| Some((name, env::var_os(name)?))))
-            .envs(THREAD_COUNTS.map(|name| (name, "1")))
-            // pandas uses Arrow, whose own allocator maps a gibibyte that counts against the limit.
-            .env("ARROW_DEFAULT_MEMORY_POOL", "system")
-            .env("PYTHONHASHSEED", "0")
-            .env("MALLOC_MMAP_THRESHOLD_", HEAP_ALLOCATION_BYTES.to_string())
-            .env("MALLOC_TRIM_THRESHOLD_", (2 * HEAP_ALLOCATION_BYTES).to_string())
-            .process_group(0)
-            .stdin(Stdio::piped())
-            .stdout(OwnedFd::from(childs_socket))
-            .stderr(Stdio::piped())
-            .kill_on_drop(true)
-            .spawn()?;
-        let group = child.id().and_then(|id| Pid::from_raw(id.cast_signed()));
-        let output =
-            tokio::spawn(read_tail(child.stderr.take().expect("it was piped"), MAX_OUTPUT_BYTES));
-        let ChildSpec { program, pickle, memory_bytes, .. } = &self.spec;
-        let setup = serde_json::json!({ "program": program, "pickle": pickle, "memory_bytes": memory_bytes });
+        let ((stdin, lifeline), (output, stderr)) = (io::pipe()?, io::pipe()?);
+        let streams: [OwnedFd; 3] = [stdin.into(), childs_socket.into(), stderr.into()];
+        let handle = match self.server.as_ref().filter(|server| server.is_alive()) {
+            Some(server) => match timeout(deadline, server.fork(&streams)).await? {
+                Ok(fork) => Handle::Forked(fork),
+                Err(_) => Handle::spawn(python, streams)?,
+            },
+            None => Handle::spawn(python, streams)?,
+        };
+        let output = read_tail(pipe::Receiver::from_owned_fd(output.into())?, MAX_OUTPUT_BYTES);
+        let ChildSpec { program, loader, code, memory_bytes, .. } = &self.spec;
+        let setup = serde_json::json!({
+            "program": program,
+            "loader": loader,
+            "code": code,
+            "memory_bytes": memory_bytes,
+        });
         Ok(Process {
-            group: group.expect("the child has not been waited for"),
+            handle,
             socket: BufReader::new(UnixStream::from_std(socket)?),
             setup: Some(setup.to_string()),
-            output: AbortOnDropHandle::new(output),
-            lifeline: child.stdin.take(),
-            child,
+            output: AbortOnDropHandle::new(tokio::spawn(output)),
+            lifeline: Some(lifeline),
         })
     }
 }
@@ -219,7 +203,7 @@ impl PythonChild {
 impl Process {
     /// `None` if the child ends, or sends no whole line.
     async fn exchange(&mut self, request: &str) -> Option<String> {
-        let Self { group, socket, setup, .. } = self;
+        let Self { handle, socket, setup, .. } = self;
         let talk = async {
             for line in setup.take().as_deref().into_iter().chain([request]) {
                 socket.write_all(format!("{line}\n").as_bytes()).await.ok()?;
@@ -232,16 +216,16 @@ impl Process {
             biased;
             response = talk => response,
             // A process that the child has forked may keep the socket open.
-            () = until_ended(*group) => None,
+            () = handle.until_ended() => None,
         }
     }
 
     /// Gives the child a moment to end, and returns its status and the end of its output.
     async fn end(mut self) -> (Option<ExitStatus>, String) {
-        let has_ended = timeout(LAST_WORDS_TIMEOUT, until_ended(self.group)).await.is_ok();
+        let has_ended = timeout(LAST_WORDS_TIMEOUT, self.handle.until_ended()).await.is_ok();
         // Its programs would stay, and keep its output open.
-        kill_process_group(self.group, Signal::KILL).ok();
-        let status = if has_ended { self.child.wait().await.ok() } else { None };
+        self.handle.kill();
+        let status = if has_ended { self.handle.status().await } else { None };
         self.lifeline = None;
         let output = timeout(LAST_WORDS_TIMEOUT, &mut self.output).await;
         let output = output.ok().and_then(|output| output.ok()?.ok()).unwrap_or_default();
@@ -252,21 +236,64 @@ impl Process {
     }
 }
 
-/// Waits for the end of the child `id`, and does not reap it. So no other process can get that id, or lead a
-/// group with it, before the child's group has been killed.
-async fn until_ended(id: Pid) {
-    let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
-    while matches!(waitid(WaitId::Pid(id), options), Ok(None)) {
-        sleep(EXIT_POLL_INTERVAL).await;
+impl Handle {
+    /// Starts `python` with these `streams` as its stdin, stdout and stderr.
+    fn spawn(python: &OsString, [stdin, stdout, stderr]: [OwnedFd; 3]) -> io::Result<Self> {
+        let mut command = Command::from(interpreter::command(python, interpreter::CHILD_START));
+        let child =
+            command.stdin(stdin).stdout(stdout).stderr(stderr).kill_on_drop(true).spawn()?;
+        let id = child.id().and_then(|id| Pid::from_raw(id.cast_signed()));
+        Ok(Self::Spawned(child, id.expect("the child has not been waited for")))
+    }
+
+    fn id(&self) -> Pid {
+        match self {
+            Self::Spawned(_, id) | Self::Forked(Fork { id, .. }) => *id,
+        }
+    }
+
+    /// Waits for the end of the process, and does not reap it. So no other process can get its id, or lead
+    /// a group with it, before its group has been killed.
+    async fn until_ended(&mut self) {
+        let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+        match self {
+            Self::Spawned(_, id) => {
+                while matches!(waitid(WaitId::Pid(*id), options), Ok(None)) {
+                    sleep(EXIT_POLL_INTERVAL).await;
+                }
+            }
+            Self::Forked(fork) => _ = fork.ended().await,
+        }
+    }
+
+    async fn status(&mut self) -> Option<ExitStatus> {
+        match self {
+            Self::Spawned(child, _) => child.wait().await.ok(),
+            Self::Forked(fork) => fork.ended().await,
+        }
+    }
+
+    fn abort(&self) {
+        match self {
+            Self::Spawned(_, id) => _ = kill_process(*id, Signal::ABORT),
+            Self::Forked(fork) => fork.abort(),
+        }
+    }
+
+    /// Kills the whole group.
+    fn kill(&self) {
+        match self {
+            // Once the child has been waited for, its id may be another's.
+            Self::Spawned(child, _) if child.id().is_none() => {}
+            Self::Spawned(_, id) => _ = kill_process_group(*id, Signal::KILL),
+            Self::Forked(fork) => fork.kill(),
+        }
     }
 }
 
-impl Drop for Process {
+impl Drop for Handle {
     fn drop(&mut self) {
-        // Once the child has been waited for, its id may be another's. `end` has then ended the rest.
-        if self.child.id().is_some() {
-            kill_process_group(self.group, Signal::KILL).ok();
-        }
+        self.kill();
     }
 }
 
@@ -276,20 +303,16 @@ mod tests {
 
     #[tokio::test]
     async fn a_child_that_has_ended_keeps_its_id_until_its_group_is_killed() {
-        let spec = ChildSpec {
-            owner: (0, 0),
-            python: String::new(),
-            program: "",
-            pickle: String::new(),
-            memory_bytes: 0,
-            shared_bytes: 4096,
-        };
-        let mut process = PythonChild::new(spec).unwrap().start(&"false".into()).unwrap();
+        let child =
+            PythonChild::new(ChildSpec { shared_bytes: 4096, ..ChildSpec::default() }, None);
+        let mut process = child.unwrap().start(&"false".into(), Duration::MAX).await.unwrap();
         // As if a program that the child has started kept the socket open.
         let (socket, _peer) = UnixStream::pair().unwrap();
         process.socket = BufReader::new(socket);
         assert_eq!(process.exchange("").await, None);
-        assert!(process.child.id().is_some(), "the child was reaped before its group was killed");
+        let is_unreaped =
+            matches!(&process.handle, Handle::Spawned(child, _) if child.id().is_some());
+        assert!(is_unreaped, "the child was reaped before its group was killed");
         assert_eq!(process.end().await.0.and_then(|status| status.code()), Some(1));
     }
 }

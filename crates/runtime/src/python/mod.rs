@@ -1,7 +1,7 @@
 //! Python child processes, which run users' functions outside the node (journal 141).
 //!
 //! ```text
-//!   node ── socket: the pickle, then a line of JSON each way for each call ──► child
+//!   node ── socket: the code, then a line of JSON each way for each call ────► child
 //!     └──── shared memory: the arguments and the results ─────────────────────┘
 //! ```
 //!
@@ -11,10 +11,13 @@
 
 mod child;
 mod footprint;
+mod fork_server;
+mod interpreter;
 mod pool;
 mod shared_memory;
 
 pub use self::{
     child::{ChildError, ChildSpec, PythonChild},
+    fork_server::ForkServer,
     pool::{PooledChild, PythonPool},
 };

@@ -1,4 +1,4 @@
-//! A node's idle Python children. Starting one, with its imports, can take longer than a sub-shuffle.
+//! A node's idle Python children and its fork servers. Imports can take longer than a sub-shuffle.
 
 use std::{io, pin::pin, sync::Arc, time::Duration};
 
@@ -8,7 +8,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use super::{ChildSpec, PythonChild};
+use super::{ChildSpec, ForkServer, PythonChild};
 use crate::{Budgets, Host, Reservation, SubPool};
 
 /// How long a child is kept without work.
@@ -25,6 +25,9 @@ pub struct PythonPool {
     budgets: Arc<Budgets>,
     idle: Mutex<Vec<(Instant, PooledChild)>>,
     returned: Notify,
+    servers: Mutex<Vec<Arc<ForkServer>>>,
+    /// Is held while a server's memory is reserved, so that all children wait for the same server.
+    starting: tokio::sync::Mutex<()>,
 }
 
 /// A child and its memory. Dropping it ends the child.
@@ -34,7 +37,7 @@ pub struct PooledChild {
     _memory: ChildMemory,
 }
 
-/// A child's reservation, which the node's buffer pool leaves free too.
+/// The reservation of a child or a fork server, which the node's buffer pool leaves free too.
 struct ChildMemory {
     budgets: Arc<Budgets>,
     reservation: Reservation,
@@ -44,11 +47,17 @@ struct ChildMemory {
 impl PythonPool {
     /// An empty pool, whose children count against `budgets`.
     pub fn new(budgets: Arc<Budgets>) -> Arc<Self> {
-        Arc::new(Self { budgets, idle: Mutex::default(), returned: Notify::new() })
+        let (idle, returned, servers, starting) = Default::default();
+        Arc::new(Self { budgets, idle, returned, servers, starting })
     }
 
     /// Waits for an idle child that suits `spec`, or for the `memory` of a new one.
-    pub async fn take(&self, spec: &ChildSpec, memory: &SubPool) -> io::Result<PooledChild> {
+    pub async fn take(
+        self: &Arc<Self>,
+        host: &dyn Host,
+        spec: &ChildSpec,
+        memory: &SubPool,
+    ) -> io::Result<PooledChild> {
         let (bytes, shared_bytes) = (spec.memory_bytes + spec.shared_bytes, spec.shared_bytes);
         let reservation = tokio::select! {
             biased;
@@ -56,13 +65,43 @@ impl PythonPool {
             reservation = memory.reserve(bytes) => reservation,
             Some(reservation) = self.displace_borrowers(bytes) => reservation,
         };
-        self.budgets.update_unbuffered(|unbuffered| {
-            unbuffered.subprocess_pool_bytes += reservation.bytes();
-            unbuffered.shared_bytes += shared_bytes;
-        });
-        let budgets = self.budgets.clone();
-        let memory = ChildMemory { budgets, reservation, shared_bytes };
-        Ok(PooledChild { child: PythonChild::new(spec.clone())?, _memory: memory })
+        let memory = ChildMemory::new(&self.budgets, reservation, shared_bytes);
+        let child = PythonChild::new(spec.clone(), self.server_for(host, spec).await)?;
+        Ok(PooledChild { child, _memory: memory })
+    }
+
+    /// A server that has the imports of `spec`. `None` if there are none, or if a server has no room.
+    async fn server_for(
+        self: &Arc<Self>,
+        host: &dyn Host,
+        spec: &ChildSpec,
+    ) -> Option<Arc<ForkServer>> {
+        let known = || self.servers.lock().iter().find(|server| server.serves(spec)).cloned();
+        if spec.imports.is_empty() {
+            return None;
+        } else if let Some(server) = known() {
+            return Some(server);
+        }
+        let _alone = timeout(MAX_PRESSURE_TIME, self.starting.lock()).await.ok()?;
+        if let Some(server) = known() {
+            return Some(server);
+        }
+        let reservation = self.displace_borrowers(spec.import_bytes).await?;
+        let server =
+            ForkServer::start(spec, ChildMemory::new(&self.budgets, reservation, 0)).ok()?;
+        self.servers.lock().push(server.clone());
+        let (pool, kept) = (self.clone(), Arc::downgrade(&server));
+        host.spawn(Box::pin(async move {
+            while kept.strong_count() > 0 {
+                sleep(PRESSURE_POLL_INTERVAL).await;
+                let is_wanted = pool.budgets.memory.is_under_pressure();
+                let is_kept = |own: &Arc<ForkServer>| {
+                    own.is_alive() && !(is_wanted && Arc::strong_count(own) == 1)
+                };
+                pool.servers.lock().retain(is_kept);
+            }
+        }));
+        Some(server)
     }
 
     /// Reserves `bytes` by making owners spill, unless children have their share already. Owners' blocks
@@ -105,6 +144,16 @@ impl PythonPool {
                 }
             }
         }));
+    }
+}
+
+impl ChildMemory {
+    fn new(budgets: &Arc<Budgets>, reservation: Reservation, shared_bytes: u64) -> Self {
+        budgets.update_unbuffered(|unbuffered| {
+            unbuffered.subprocess_pool_bytes += reservation.bytes();
+            unbuffered.shared_bytes += shared_bytes;
+        });
+        Self { budgets: budgets.clone(), reservation, shared_bytes }
     }
 }
 

@@ -5,6 +5,7 @@ stdin is a pipe that the node never writes to. stdout is a socket to it, and std
 
 import faulthandler
 import fcntl
+import functools
 import json
 import mmap
 import os
@@ -42,8 +43,15 @@ for kind, limit in (resource.RLIMIT_DATA, setup["memory_bytes"]), (resource.RLIM
 
 program = {"__name__": "gridshift_child"}
 exec(compile(setup["program"], "<gridshift>", "exec"), program)
+
+
+@functools.cache
+def load():
+    """The program calls this, and so reports what a loader fails to import."""
+    loader = {"__name__": "gridshift_loader"}
+    exec(compile(setup["loader"], "<gridshift>", "exec"), loader)
+    return loader["load"](setup["code"])
+
+
 for request in requests:
-    node.sendall(
-        json.dumps(program["respond"](setup["pickle"], json.loads(request), shared)).encode()
-        + b"\n"
-    )
+    node.sendall(json.dumps(program["respond"](load, json.loads(request), shared)).encode() + b"\n")

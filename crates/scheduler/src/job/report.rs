@@ -81,7 +81,11 @@ impl Job {
         costs += self.record.spending.total();
         let committed = self.tally.len() + listed.len() as u64;
         let under_way = running.iter().filter(|(index, _)| !listed.contains(index));
-        let done = committed as f64 + under_way.map(|(_, progress)| progress.done).sum::<f64>();
+        let share = |(&index, progress): (&u64, &Progress)| {
+            let program = &plan.stages()[plan.stage_at(index)].pipeline.program;
+            program.share_done(progress.done, progress.staged)
+        };
+        let done = committed as f64 + under_way.map(share).sum::<f64>();
         let is_queued = running.is_empty() && !self.has_begun() && !self.is_ending();
         let waits = running.values().filter_map(|progress| progress.waiting_for);
         let admission = self.waiting_for().filter(|_| running.is_empty());

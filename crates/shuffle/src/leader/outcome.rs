@@ -30,6 +30,8 @@ pub struct LeaderStatus {
 pub struct Progress {
     /// The share of the sub-shuffle's elements that have reached their owners, from 0 to 1.
     pub done: f64,
+    /// The share of the sub-shuffle's elements whose results are staged.
+    pub staged: f64,
     /// The resource that the attempt is waiting for, if any.
     pub waiting_for: Option<Wait>,
     /// What the members have read, sent, spilled and written, including repeated work.

@@ -1,27 +1,20 @@
 """A child's side of `tile_call.rs`: it cuts a tile into blocks, and calls the function on each.
 
-The pickle holds `call(arguments, region)`. `region` maps each dimension to a slice, and every
-argument has all those axes, in that order. `call` returns the results, each with its new axes first
-and then the axes that are not reduced.
+A loader gives `call(arguments, region)`. `region` maps each dimension to a slice, and every
+argument has all those axes, in that order, with length 1 along those that it lacks. `call` returns
+the results, each with its new axes first and then the axes that are not reduced.
 """
 
-import base64
 import functools
 import gc
-import hashlib
-import io
 import itertools
-import linecache
 import math
 import operator
 import os
-import pickle
-import random
 import resource
 import sys
 import time
 import traceback
-import zlib
 
 import numpy as np
 
@@ -32,105 +25,15 @@ SPARE_MEMORY_ERRORS = 16
 """How many dropped instances of MemoryError Python keeps, to use them again."""
 
 
-def respond(pickled, request, shared):
+def respond(load, request, shared):
     """Writes the results of one tile. Returns what it took, or the traceback of an exception."""
     try:
-        tile = Tile(load(pickled), request, shared)
+        tile = Tile(load(), request, shared)
         for block in itertools.product(*map(stretches_of, request["axes"])):
             tile.compute(list(block))
         return {"done": {"function_s": tile.function_s, "splits": tile.splits}}
     except BaseException as error:
         return {"failed": describe(error)}
-
-
-@functools.cache
-def load(pickled):
-    version, source_lines, inner = pickle.loads(zlib.decompress(base64.b64decode(pickled)))
-    if version != sys.version_info[:2]:
-        raise RuntimeError(
-            f"the function comes from Python {version[0]}.{version[1]}, and this node runs it with "
-            f"{sys.executable}, which is {sys.version.split()[0]}"
-        )
-    # A traceback then shows the lines of a notebook's cell, which has no file.
-    for path, lines in source_lines.items():
-        listed = [lines.get(number, "\n") for number in range(1, max(lines) + 1)]
-        linecache.cache[path] = (0, None, listed, path)
-    return Unpickled(inner)
-
-
-class Unpickled:
-    """The function, which is unpickled anew whenever a call has changed an array that came with it.
-
-    A global or a closure would carry that change into the next block. Restoring only the array
-    could set it at odds with the rest of the function's state. Random generators start anew for
-    each block, from their first state and the block's place (journal 2658).
-    """
-
-    def __init__(self, pickled):
-        self.pickled = pickled
-        self.unpickle()
-
-    def __call__(self, arguments, region):
-        if self.checksums() != self.first_checksums:
-            self.unpickle()
-        for generator in self.generators:
-            generator.restart([int(own.start) for own in region.values()])
-        return self.call(arguments, region)
-
-    def unpickle(self):
-        self.call = self.arrays = None
-        unpickler = pickle.Unpickler(io.BytesIO(self.pickled))
-        self.call = unpickler.load()
-        objects, kinds = [*unpickler.memo.copy().values(), random._inst], [random.Random]
-        # Importing NumPy's generators would take memory from a function that has none.
-        if of_numpy := sys.modules.get("numpy.random"):
-            objects.append(of_numpy.mtrand._rand)
-            kinds += [of_numpy.Generator, of_numpy.RandomState, of_numpy.SeedSequence]
-            wrapped = [
-                getattr(own, "_bit_generator", None) for own in objects if type(own) in kinds
-            ]
-            bare = {own for own in objects if isinstance(own, of_numpy.BitGenerator)} - {*wrapped}
-            objects += map(of_numpy.Generator, bare)
-        self.generators = [*map(Restartable, {own for own in objects if type(own) in kinds})]
-        arrays = (own for own in objects if isinstance(own, np.ndarray))
-        # Dates are left out: they are the labels, which are long, and which are copied for a call.
-        self.arrays = [own for own in arrays if own.dtype.kind in "biufc"]
-        self.first_checksums = self.checksums()
-
-    def checksums(self):
-        return [(own.shape, zlib.crc32(np.asarray(own).ravel("K"))) for own in self.arrays]
-
-
-class Restartable:
-    """A random generator, with the state in which it came."""
-
-    def __init__(self, generator):
-        if isinstance(generator, random.Random):
-            self.first, self.set_state = generator.getstate(), generator.setstate
-            self.seed = generator.seed
-        elif isinstance(generator, np.random.Generator):
-            bits = generator.bit_generator
-            self.first, self.set_state = bits.state, functools.partial(setattr, bits, "state")
-            self.seed = lambda key: self.set_state(type(bits)(list(key)).state)
-        elif isinstance(generator, np.random.SeedSequence):
-            # Only `spawn` changes it. Each block numbers its children from another start.
-            self.first, self.set_state = generator.state, lambda state: generator.__init__(**state)
-            self.seed = lambda key: self.set_state(
-                self.first | {"n_children_spawned": int.from_bytes(key[:4]) >> 1}
-            )
-        else:
-            self.first, self.set_state = generator.get_state(legacy=False), generator.set_state
-            self.seed = lambda key: generator.seed(list(key))
-            if (kind := type(generator._bit_generator)) is not np.random.MT19937:
-                self.seed = lambda key: self.set_state(kind(list(key)).state)
-        self.digest = hashlib.blake2s(pickle.dumps(self.first)).digest()
-
-    def restart(self, starts):
-        """The first block gets the first state, and so the numbers that xarray would draw."""
-        if any(starts):
-            self.seed(hashlib.blake2s(self.digest + repr(starts).encode(), digest_size=16).digest())
-        else:
-            self.set_state(self.first)
 
 
 def call_guarded(call, arguments, region):
@@ -225,6 +128,7 @@ class Tile:
             np.ndarray(shape, request["held_as"], shared, own["offset"])
             for own in request["arguments"]
         ]
+        self.packed = dict(request["packed"])
         self.results = []
         for own in request["results"]:
             shape = [own["layers"], *(axis["chunk_length"] for axis in self.axes)]
@@ -265,15 +169,30 @@ class Tile:
             axis["dim"]: slice(positions[own[0]], positions[own[-1]] + 1)
             for axis, positions, own in zip(self.axes, self.positions, block, strict=True)
         }
-        arguments = [
-            self.decode(held[*map(as_index, block)], own["dtype"])
-            for held, own in zip(self.arguments, self.request["arguments"], strict=True)
-        ]
+        if self.packed:
+            del region[self.axes[0]["dim"]]
+            region = {dim: slice(0, length) for dim, length in self.packed.items()} | region
+        arguments = list(self.arguments_in(block))
         began = time.perf_counter()
         returned = call_guarded(self.call, arguments, region)
         self.function_s += time.perf_counter() - began
         for values, result in zip(returned, self.results, strict=True):
             store(values, result[:, *cells])
+
+    def arguments_in(self, block):
+        """Yields each argument's part of `block`, without repeating it along what it lacks."""
+        start = 0
+        for held, own in zip(self.arguments, self.request["arguments"], strict=True):
+            cuts = [
+                as_index(elements) if axis["dim"] in own["dims"] else slice(1)
+                for axis, elements in zip(self.axes, block, strict=True)
+            ]
+            if self.packed:
+                shape = [length if dim in own["dims"] else 1 for dim, length in self.packed.items()]
+                part = held[start : (start := start + math.prod(shape)), *cuts[1:]]
+                yield self.decode(part, own["dtype"]).reshape(*shape, *part.shape[1:])
+            else:
+                yield self.decode(held[*cuts], own["dtype"])
 
     def decode(self, held, dtype):
         """A copy, which the function may change. As in xarray, missing integers make it floats."""

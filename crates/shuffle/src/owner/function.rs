@@ -63,7 +63,7 @@ impl Finishing {
     ) -> Result<Self, ShardError> {
         let (task, memory) = (&context.attempt.task, &context.memory);
         let spec = child_spec(task, function, context.attempt.job);
-        let taking = context.worker.python.take(&spec, &memory.function);
+        let taking = context.worker.python.take(context.scope.host(), &spec, &memory.function);
         let pooled = context.timer.wait(Activity::Memory, taking).await.map_err(|error| {
             ShardError::Function(failure(function, &format!("has no shared memory: {error}"), ""))
         })?;

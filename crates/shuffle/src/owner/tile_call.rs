@@ -45,7 +45,7 @@ impl TileCall {
             start as usize..(start + len) as usize
         };
         let argument_bytes = tile.region.elements() * task.pipeline.encoding().dtype.bytes() as u64;
-        let arguments = function.arguments.iter().map(|_| place(argument_bytes)).collect();
+        let arguments = (0..function.shuffled_arrays()).map(|_| place(argument_bytes)).collect();
         let results = function.arrays().map(|array| place(array.chunk_bytes(&tile))).collect();
         // Rounded up, so that a leap year's tiles usually fit the children of the year before.
         let bytes = bytes.next_multiple_of((bytes.next_power_of_two() / 8).max(1));
@@ -76,13 +76,15 @@ impl TileCall {
         let (tile, mut request) = (&self.tile, request(task, function, self));
         let (code, memory_mib) = (&function.code, child.spec().memory_bytes >> 20);
         let fail = |problem: String, details: &str| {
-            let ranges = function.axes.iter().zip(&tile.region.0).map(|(axis, indices)| {
+            let axes = function.axes.iter().zip(&tile.region.0);
+            let ranges = axes.skip((!function.packed.is_empty()).into()).map(|(axis, indices)| {
                 // A tile of periods without time steps has no elements.
                 let first = indices.clone().next().map_or(0, |at| axis.position(at));
                 let stop = indices.clone().next_back().map_or(0, |at| axis.position(at) + 1);
                 format!("{}={first}:{stop}", axis.dim)
             });
-            let place = ranges.collect::<Vec<_>>().join(", ");
+            let packed = function.packed.iter().map(|(dim, len)| format!("{dim}=0:{len}"));
+            let place = packed.chain(ranges).collect::<Vec<_>>().join(", ");
             failure(function, &format!("{problem}, in the tile {place}"), details)
         };
         let mut crash = None;
@@ -130,13 +132,31 @@ impl TileCall {
 /// The child that can call `function` on any tile of `task`, which belongs to this `job`.
 pub fn child_spec(task: &Task, function: &TileFunction, job: u64) -> ChildSpec {
     let largest = task.sub_shuffle.largest_tile();
-    ChildSpec {
+    let code = &function.code;
+    let spec = ChildSpec {
         owner: (job, task.sub_shuffle.stage),
-        python: function.code.python.clone(),
         program: include_str!("function.py"),
-        pickle: function.code.pickle.to_string(),
+        import_bytes: code.memory_bytes,
         memory_bytes: function.memory_bytes(&largest),
         shared_bytes: TileCall::new(task, function, largest).bytes,
+        ..ChildSpec::default()
+    };
+    // A method needs no grant, so its plan names no program and no module, and its child cannot unpickle.
+    if code.is_method() {
+        let loader = include_str!("../../../../python/gridshift/udf/methods.py");
+        return ChildSpec {
+            loader,
+            code: code.method.to_string(),
+            imports: vec!["xarray".into()],
+            ..spec
+        };
+    }
+    ChildSpec {
+        python: code.python.clone(),
+        loader: include_str!("pickled.py"),
+        code: code.pickle.to_string(),
+        imports: code.imports.clone(),
+        ..spec
     }
 }
 
@@ -170,9 +190,10 @@ fn request(task: &Task, function: &TileFunction, call: &TileCall) -> Value {
             "chunk_length": tile.chunk_shape[at],
         })
     });
-    let arguments = function.arguments.iter().zip(&call.arguments);
-    let arguments =
-        arguments.map(|(dtype, range)| json!({ "dtype": name(*dtype), "offset": range.start }));
+    let arguments = function.arguments.iter().zip(call.arguments.iter().cycle());
+    let arguments = arguments.map(|(argument, range)| {
+        json!({ "dtype": name(argument.dtype), "dims": argument.dims, "offset": range.start })
+    });
     let results = function.arrays().zip(&call.results).map(|(array, range)| {
         let (dtype, layers, fill) = (name(array.numpy_type), array.layers, array.fill);
         json!({ "dtype": dtype, "offset": range.start, "layers": layers, "fill_bits": fill })
@@ -180,6 +201,7 @@ fn request(task: &Task, function: &TileFunction, call: &TileCall) -> Value {
     let encoding = task.pipeline.encoding();
     json!({
         "axes": axes.collect::<Value>(),
+        "packed": function.packed,
         "held_as": encoding.dtype.name(),
         "missing_bits": encoding.missing.first().filter(|_| !encoding.dtype.is_float()),
         "arguments": arguments.collect::<Value>(),

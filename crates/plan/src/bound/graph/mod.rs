@@ -159,10 +159,12 @@ pub(crate) struct FunctionNode {
     /// The operator that makes the call. Its copies for selections have the same.
     #[serde(skip)]
     pub operator: OperatorId,
-    /// A node with an expression for each argument, or else the only argument.
+    /// A node with an expression for each argument, or else the only argument, or all of them packed.
     pub input: NodeId,
     /// The role of each of the input's axes.
     pub roles: Vec<Role>,
+    /// The axes that lie along the input's first if the arguments are packed, each with its role.
+    pub packed: Vec<(Axis, Role)>,
     /// The tile lengths that the function needs, whatever is asked for later.
     pub chunks: TileLengths,
     pub function: TileFunction,
@@ -197,6 +199,7 @@ pub(crate) struct Part {
 
 /// The nodes of a plan. Equal nodes are stored once (hash consing), so a step that several
 /// operators spell out is computed once.
+#[allow(clippy::struct_excessive_bools, reason = "they are independent")]
 pub(crate) struct Graph<'a> {
     pub dataset: &'a Dataset,
     /// Whether the extremes of a `float32` variable have that type.
@@ -205,6 +208,8 @@ pub(crate) struct Graph<'a> {
     pub is_for_updates: bool,
     /// Whether all readers of a function's result take it from one stored output.
     pub stores_functions: bool,
+    /// Whether the arguments that a function packs are first stored in the same chunks.
+    pub stages_arguments: bool,
     pub nodes: Vec<Node>,
     pub periods: Vec<Periods>,
     pub blocks: Vec<BlockedAxis>,
@@ -232,6 +237,7 @@ impl<'a> Graph<'a> {
             has_narrow_extremes: false,
             is_for_updates: false,
             stores_functions: false,
+            stages_arguments: false,
             nodes: Vec::new(),
             periods: Vec::new(),
             blocks: Vec::new(),

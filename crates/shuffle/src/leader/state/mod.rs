@@ -403,6 +403,7 @@ impl Leader {
         self.cache_hits.values().for_each(|&member| cache_hits += member);
         Progress {
             done: ((self.staged_elements + held) as f64 / all.max(1) as f64).min(1.0),
+            staged: (self.staged_elements as f64 / all.max(1) as f64).min(1.0),
             waiting_for: waits.min().or(lacks_space.then_some(Wait::Scratch)),
             costs: self.costs.values().copied().sum(),
             reads: reports().map(|report| report.store_use.reads).sum(),
