@@ -115,7 +115,9 @@ def remote_of(location: object) -> Engine | None:
 def _common_remote(locations: Sequence[str]) -> Engine | None:
     for first, second in itertools.pairwise(locations):
         if remote_of(first) != remote_of(second):
-            here, there = (remote_of(each) or "this machine" for each in (first, second))
+            here, there = (
+                repr(it) if it else "this machine" for it in map(remote_of, (first, second))
+            )
             raise RequestRefused(
                 f"one request cannot read {first} on {here} and {second} on {there}\n"
                 "  Open both in one place. Or compute the smaller, and use that xarray object."

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import os
 from collections.abc import Iterable
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from gridshift import backend, manage
 from gridshift.api.dataset import Dataset
@@ -15,9 +15,9 @@ from gridshift.engine import choice
 from gridshift.engine.clusters import NamedCluster
 from gridshift.errors import RequestRefused
 from gridshift.locations import Location
-from gridshift.remote.connection import TOKEN_VARIABLE, Connection, Token, as_errors
-from gridshift.remote.engine import RemoteEngine
-from gridshift.remote.transport import checked_fingerprint, checked_url
+
+if TYPE_CHECKING:
+    from gridshift.remote.engine import RemoteEngine
 
 _MAX_FIRST_PATIENCE_S = 10
 """At the first call, silence most likely means a wrong address."""
@@ -44,6 +44,11 @@ def connect(
     ------
     ConnectionFailed, AccessDenied
     """
+    # Those who never connect, as the processes of functions, are spared the import of urllib3.
+    from gridshift.remote.connection import TOKEN_VARIABLE, Connection, Token, as_errors
+    from gridshift.remote.engine import RemoteEngine
+    from gridshift.remote.transport import checked_fingerprint, checked_url
+
     secret = Token(os.environ.get(TOKEN_VARIABLE) if token is None else token)
     del token  # Some tracebacks show the variables of each call.
     if not isinstance(patience_s, int | float) or not patience_s >= 0:

@@ -35,7 +35,7 @@ _PATIENCE_TO_TIDY_S = 3
 
 
 class RemoteEngine(Engine):
-    """A cluster as one user sees it. Two connections of that user to one address are equal."""
+    """A cluster as one user sees it. That user's connections to one server are equal."""
 
     is_remote = True
 
@@ -47,17 +47,22 @@ class RemoteEngine(Engine):
         return self._identity.url
 
     def __repr__(self) -> str:
-        return f"<{self._identity.user} on {self}>"
+        return f"{self} as {self._identity.user}"
 
     def __eq__(self, other: object) -> bool:
-        return isinstance(other, RemoteEngine) and repr(self) == repr(other)
+        return isinstance(other, RemoteEngine) and self._identity.key == other._identity.key
 
     def __hash__(self) -> int:
-        return hash(repr(self))
+        return hash(self._identity.key)
 
     def __getstate__(self) -> dict[str, Any]:
         """A pickle says whose connection this is, and never holds the token."""
         return {"_identity": self._identity}
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        vars(self).update(state)
+        if self not in choice.connected:  # Further pickles share it, as a Dask worker's tasks do.
+            choice.connected.insert(0, self)
 
     def __deepcopy__(self, _: object) -> RemoteEngine:
         return self
@@ -66,11 +71,9 @@ class RemoteEngine(Engine):
     def connection(self) -> Connection:
         """After unpickling: a connection of this process, or a new one with the same token."""
         for other in reversed(choice.connected):
-            if isinstance(other, RemoteEngine) and other == self:
+            if isinstance(other, RemoteEngine) and other == self and other is not self:
                 return other.connection
-        self.connection = self._identity.connect()
-        choice.connected.insert(0, self)  # Further pickles share it, as a Dask worker's tasks do.
-        return self.connection
+        return self._identity.connect()
 
     @functools.cached_property
     def greeting(self) -> Report:
@@ -189,7 +192,10 @@ class RemoteEngine(Engine):
     def status(self, job: str | None = None) -> Report:
         if job is not None and not re.fullmatch("[0-9a-fA-F]{1,16}", str(job)):
             raise UnknownName("a job's id has 16 hexadecimal digits\n  jobs() lists yours.")
-        return self._call("GET", "status" if job is None else f"jobs/{job}")
+        if job is not None:
+            return self._call("GET", f"jobs/{job}")
+        status = self._call("GET", "status")
+        return status | {"page": status["page"] and f"{self}/{status['page']}"}
 
     def follow(self, job: str, open_result: Opener) -> RemoteJob:
         return RemoteJob(self, self.status(job) | {"submission": None}, open_result)
@@ -241,6 +247,8 @@ class _Identity:
     def __init__(self, connection: Connection, user: str) -> None:
         self.url, self.user = connection.url, user
         self._fingerprint, self._patience_s = connection.fingerprint, connection.patience_s
+        self.key = self.url, user, self._fingerprint
+        """A forwarded port may lead to another cluster each day, so the address is not enough."""
         self._token_digest = connection.token.digest(self.url)
 
     def connect(self) -> Connection:
