@@ -126,6 +126,16 @@ CALLS = {
     "twice": lambda apply, obs, _: apply(
         abs, apply(lambda x: x.diff("lon"), obs.t, along="lon"), along=[]
     ),
+    "dates": lambda apply, obs, _: apply(
+        lambda x: x.where(x.lat > 42).idxmax("time"), obs.t, along="time"
+    ),
+    "no dimensions": lambda apply, obs, _: apply(lambda x: x * 2, obs.t.max(), along=[]),
+    "stacked cells": lambda apply, obs, _: apply(
+        lambda x: x.diff("time") * x.lat, obs.t.stack(cell=[*GRID]), along="time"
+    ).unstack(),
+    "unstacks": lambda apply, obs, _: apply(
+        lambda x: x.unstack().max("lon"), obs.t.stack(cell=[*GRID]), along="cell"
+    ),
     "changes its arguments": lambda apply, obs, _: apply(
         lambda x, limits: x > limits.__imul__(1.01), obs.t, LIMITS.copy(), along=[]
     ),

@@ -39,10 +39,21 @@ def by_blocks(x, chunks):
     )
 
 
+def applied(x, along):
+    def changed(x, offsets):
+        total = (x.astype("f8").fillna(0) + offsets).cumsum(along) if along else x + offsets
+        return total.isel(dict.fromkeys(along, slice(None, None, -2))).transpose()
+
+    if isinstance(x, xr.DataArray):
+        return changed(x, numbered(x))
+    return gridshift.apply(changed, x, offsets=numbered(x), along=along)
+
+
 def draw_function(draw, x) -> str:
     dim = one_of(draw, x.dims)
     choices = [f"x.reduce(weighted, {dim!r})", f"reversed_along(x, {dim!r})"]
     choices += [f"by_blocks(x.astype('f8'), {dict.fromkeys(x.dims, -1) | {dim: 3}})"]
+    choices += [f"applied(x, {[own for own in x.dims if draw(st.booleans())]})"] * 2
     if "time" in x.dims and x.indexes["time"].is_monotonic_increasing:
         choices += [f"x.resample(time={one_of(draw, ['MS', '7D', 'YS-JUL'])!r}).reduce(weighted)"]
         choices += [f"x.groupby('time.{one_of(draw, free_components(x))}').reduce(weighted)"]

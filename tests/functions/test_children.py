@@ -361,6 +361,29 @@ def test_a_killed_node_leaves_no_child_and_changes_no_byte(source, new_cluster, 
     assert chunk_hashes(tmp_path / "out.zarr") == chunk_hashes(tmp_path / "alone.zarr") != {}
 
 
+def test_a_node_that_is_killed_during_apply_changes_no_byte(source, new_cluster, tmp_path):
+    peak = holding(tmp_path)
+
+    def above_first_year(t2m, first_year):
+        if t2m.min() > 100:  # The values of the trial are lower, and it must not wait.
+            peak(t2m.sel(time="2020").values, 0)
+        return t2m.resample(time="MS").max() - first_year.max("time")
+
+    t2m = gs.source(source)["t2m"].chunk(lat=4, lon=5).drop_attrs()
+    request = gs.apply(above_first_year, t2m, t2m.sel(time="2019"), along="time")
+    job = request.submit(tmp_path / "out.zarr", cluster=new_cluster(3, "--memory=1GiB").location)
+    node, family = family_of_a_waiting_child(tmp_path)
+
+    node.kill()
+
+    wait_until(lambda: gone(family), "the node's children to end")
+    (tmp_path / "go").touch()
+    expected = DAYS["t2m"].resample(time="MS").max() - DAYS["t2m"].sel(time="2019").max("time")
+    xr.testing.assert_equal(job.result()["t2m"], expected)
+    request.to_zarr(tmp_path / "alone.zarr", nodes=1, memory="1GiB")
+    assert chunk_hashes(tmp_path / "out.zarr") == chunk_hashes(tmp_path / "alone.zarr") != {}
+
+
 def test_a_waiting_function_stops_no_other_job_and_ends_with_its_own(source, new_cluster, tmp_path):
     # The source stays recent, so the other job's last check needs the thread too.
     cluster = new_cluster(1, "--threads=1", "--memory=1GiB", "--settle-time=1h")

@@ -18,7 +18,7 @@ from gridshift import engine
 from gridshift.api.computation import Computation
 from gridshift.api.logical_plan import Node
 from gridshift.api.operands import holding
-from gridshift.api.variable import Variable, in_one_source
+from gridshift.api.variable import DUMMY_DIM, Variable, in_one_source
 from gridshift.errors import RequestRefused
 from gridshift.udf import adapters, blocks
 from gridshift.udf.function import Function, Trial, stored_type
@@ -66,8 +66,7 @@ class Arguments:
         self._indexes: dict[str, Any] = {}
         self._places: dict[int, dict[Hashable, int]] = {}
         for lazy in (own for own in given if isinstance(own, Computation)):
-            if engine.of(lazy._source).is_remote:
-                raise RequestRefused("a remote cluster runs no function of yours")
+            check_may_call(lazy._source)
             self._add(lazy, along)
 
     def _add(self, lazy: Any, along: Collection[str]) -> None:
@@ -98,11 +97,14 @@ class Arguments:
     def kept_by(self, array: xr.DataArray) -> frozenset[str]:
         """The dimensions along which the template `array` has the input's length and labels."""
         dims = (str(dim) for dim, size in array.sizes.items() if self.sizes.get(str(dim)) == size)
-        return frozenset(
-            dim
-            for dim in dims
-            if self._indexes[dim] is None or self._are_labels_of(dim, dim, array)
-        )
+        return frozenset(dim for dim in dims if self._has_labels_of_input(array, dim))
+
+    def _has_labels_of_input(self, array: xr.DataArray, dim: str) -> bool:
+        if self._indexes[dim] is not None:
+            return self._are_labels_of(dim, dim, array)
+        given = self.coordinates()  # Those along a stacked dimension tell its order.
+        along = (name for name in array.coords.keys() & given if given[name].dims == (dim,))
+        return all(blocks.are_equal(given[name], array[name].variable) for name in along)
 
     def coordinates(self) -> dict[Hashable, xr.Variable]:
         """All coordinates, each from the first argument that has it."""
@@ -111,7 +113,7 @@ class Arguments:
 
     def sent(self, value: Any) -> Any:
         """What stands for the argument `value` in the function that `blocks.call` calls."""
-        if not isinstance(value, Computation):
+        if id(value) not in self._places:
             return value.compute().drop_encoding() if isinstance(value, blocks.Part) else value
         template, variables = value._template(), {}
         for name, at in self._places[id(value)].items():
@@ -119,6 +121,7 @@ class Arguments:
             variables[name] = at, [*names], [*names.values()], array.attrs
         is_dataset = isinstance(template, xr.Dataset)
         labels = template.coords.to_dataset().drop_encoding()
+        labels = value._with_stacked_indexes(labels, labels.dims)
         labels.attrs = template.attrs if is_dataset else {}
         return blocks.Skeleton(labels, variables, is_dataset)
 
@@ -140,7 +143,7 @@ class FunctionCall:
         self.kept = frozenset.intersection(*map(arguments.kept_by, outputs.values()))
         """The outputs of one operator keep the same dimensions. So one that only some outputs keep
         is planned as reduced and then made anew (journal 4020)."""
-        self._over = [dim for dim in arguments.sizes if dim not in self.kept]
+        self._over = [dim for dim in arguments.sizes or [DUMMY_DIM] if dim not in self.kept]
 
     def checked(
         self,
@@ -191,6 +194,7 @@ class FunctionCall:
         )
         fields |= {"over": self._over, "outputs": outputs, "code": udf.code(adapter, labels, tried)}
         inputs = [array.planned() for array in arrays]
+        inputs = inputs if self._arguments.sizes else [own.expanded(DUMMY_DIM) for own in inputs]
         inputs = in_one_source(chunked(inputs, self._over) if chunked else inputs)
         node = Node("function", fields, tuple(variable.node for variable in inputs))
         variables = []
@@ -253,6 +257,11 @@ def _are_the_same(ours: xr.Variable, theirs: xr.Variable) -> bool:
 
 def _coordinates_of(template: xr.DataArray) -> dict[Hashable, xr.Variable]:
     return {name: own.drop_encoding() for name, own in template.coords.variables.items()}
+
+
+def check_may_call(source: str) -> None:
+    if engine.of(source).is_remote:
+        raise RequestRefused("a cluster that is reached by its address runs no function of yours")
 
 
 def in_memory(value: Any) -> Any:

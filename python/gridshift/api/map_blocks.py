@@ -50,6 +50,7 @@ class MapBlocks:
             self.template = self.template[list(template._variables)]
         if not isinstance(self.template, Part):
             raise RequestRefused("the template must be a DataArray or a Dataset")
+        self.template = blocks.without_stacked_indexes(self.template)
 
     def _inferred_template(self) -> Part:
         """As in xarray, the function is called on objects without elements."""
@@ -181,7 +182,7 @@ class MapBlocks:
         """
         dtype, stated = template.dtype, {}
         if returned is not None:
-            dtype = np.promote_types(dtype, returned.dtype)
+            dtype = np.promote_types(dtype, returned.dtype) if dtype.kind in "biuf" else dtype
             stated = {
                 key: own for key, own in returned.attrs.items() if key in quantities.DESCRIPTIONS
             }

@@ -11,7 +11,12 @@ from typing import Any
 import numpy as np
 
 from gridshift.api.computation import template_of
-from gridshift.api.function_call import check_can_be_whole, labels_for_messages, small_sample
+from gridshift.api.function_call import (
+    check_can_be_whole,
+    check_may_call,
+    labels_for_messages,
+    small_sample,
+)
 from gridshift.api.logical_plan import Node
 from gridshift.api.reductions import is_false
 from gridshift.api.units import QUANTITY, without
@@ -52,6 +57,7 @@ def _reduced(
     passes_axis: bool,
 ) -> Variable:
     """`func` of `variable`, over the same elements as its `mean`."""
+    check_may_call(variable.source)
     udf, fields, template = function(func), mean.node.fields, template_of(variable)
     sizes, over = dict(zip(variable.dims, template.shape, strict=True)), list(fields["over"])
     if not set(over) <= set(sizes):

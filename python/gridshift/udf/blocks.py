@@ -22,6 +22,8 @@ from gridshift.udf.quantities import DESCRIPTIONS, Inherited, as_inherited
 
 Part = xr.DataArray | xr.Dataset
 """What a function returns, or one item of the tuple that it returns."""
+_EPOCH = np.datetime64("1970-01-01", "us")
+_CODING_OF_DATES = {"units": "microseconds since 1970-01-01", "calendar": "proleptic_gregorian"}
 
 
 class Skeleton(NamedTuple):
@@ -97,14 +99,23 @@ def arrays_of(part: Any) -> dict[Hashable, xr.DataArray]:
     return {None: part} if isinstance(part, xr.DataArray) else dict(part.data_vars)
 
 
+def without_stacked_indexes(part: Part) -> Part:
+    """`part` with only the levels of each MultiIndex, which is how a lazy object has them."""
+    stacked = [dim for dim in part.dims if getattr(part.indexes.get(dim), "levels", None)]
+    return part.reset_index(stacked) if stacked else part
+
+
 def _plain(part: Part) -> Part:
-    """`part` in NumPy's arrays, with only the attributes that a result can have."""
-    part = part.copy(deep=False)
+    """`part` as NumPy's arrays of numbers, with only the attributes that a result can have."""
+    part = without_stacked_indexes(part).copy(deep=False)
     for array in arrays_of(part).values():
         if hasattr(array.data, "magnitude"):  # A quantity of Pint, as MetPy returns.
             array.attrs["units"], array.data = str(array.data.units), array.data.magnitude
         if not isinstance(array.data, np.ndarray):
             array.data = array.values
+        if array.dtype.kind == "M":
+            array.data = (array.data.astype("datetime64[us]") - _EPOCH) / np.timedelta64(1, "us")
+            array.attrs = array.attrs | _CODING_OF_DATES
     for holder in (part, *arrays_of(part).values(), *part.coords.values()):
         stated = {key: own for key, own in holder.attrs.items() if not isinstance(own, Inherited)}
         holder.attrs, holder.encoding = plain_attributes(stated, keeps_time=True), {}

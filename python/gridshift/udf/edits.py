@@ -10,7 +10,7 @@ from __future__ import annotations
 import functools
 import subprocess
 import sys
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterator
 from pathlib import Path
 from types import FunctionType, MethodType
 from typing import Any
@@ -23,7 +23,7 @@ from gridshift.udf.pickling import Pickled
 from gridshift.udf.preparation import INHERITED_VARIABLES
 from gridshift.udf.trial import Place
 
-_NUMERICAL_PACKAGES = ("cftime", "numpy", "pandas", "scipy", "sklearn", "xarray", "xclim")
+_NUMERICAL_PACKAGES = ("cftime", "numpy", "pandas", "scipy", "sklearn", "xarray", "xclim", "xsdba")
 _TIMEOUT_S = 120
 _HASH_SEEDS = (1, 2, 3)
 
@@ -92,21 +92,20 @@ def compared(pickled: Pickled) -> tuple[list[Place], dict[str, bool]]:
     return editable_places(pickled.required_packages), packages
 
 
-def edited_places(pickled: Pickled, after_trial: Mapping[Place, str] | None) -> list[str]:
+def edited_places(pickled: Pickled, suspects: Collection[Place] | None) -> list[str]:
     """The places that this session has changed, and that the function's `setup` leaves otherwise.
 
-    What fails, or varies among new processes as the order of a set does, shows nothing. No process
-    is started if all was the same `after_trial`.
+    Only the `suspects` count, if a trial has found those to differ. What fails, or varies among new
+    processes as the order of a set does, shows nothing.
     """
+    if suspects is not None and not suspects:
+        return []
     places, packages = compared(pickled)
     here = trial.texts_at(places, packages)
-    edited, seen = set(here), []
-    if after_trial is not None:
-        edited = {place for place in edited if after_trial.get(place, here[place]) != here[place]}
+    edited, seen = here.keys() & (suspects or here), []
     # A function may import a module only when it is called.
-    modules = {module for module, *_ in edited} if after_trial else set()
-    request = [*places, *((name,) for name in sorted(modules))], packages
-    for hash_seed in _HASH_SEEDS if edited else ():
+    request = [*places, *{place[:1] for place in suspects or ()}], packages
+    for hash_seed in _HASH_SEEDS:
         try:
             texts = trial.in_new_process(
                 "observe", (pickled.text, *request), _TIMEOUT_S, INHERITED_VARIABLES, hash_seed

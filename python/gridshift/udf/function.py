@@ -58,8 +58,8 @@ class Trial(NamedTuple):
     """The files and listings that it has read, apart from installed ones, if it has a version."""
     draws: bool = False
     """Whether it has changed the state of a random generator that came with it."""
-    texts: Mapping[trial.Place, str] | None = None
-    """What the packages held afterwards, where the user may have edited them."""
+    suspects: Collection[trial.Place] | None = None
+    """The places in packages that then held other values than in this process."""
 
 
 @dataclass(frozen=True)
@@ -95,7 +95,8 @@ class Function:
     ) -> Trial:
         """Has `task` call `adapter`, which holds this function, on `sample` in a fresh process."""
         pickled = self._pickled(functools.partial(task, adapter, sample), None)
-        arguments = pickled.text, *edits.compared(pickled)
+        compared = edits.compared(pickled)
+        arguments = pickled.text, *compared
         try:
             report = trial.in_new_process("try_on", arguments, self.timeout_s, INHERITED_VARIABLES)
         except subprocess.TimeoutExpired:
@@ -104,7 +105,10 @@ class Function:
             lines = [line for line in error.stderr.splitlines() if not line.startswith("Extension")]
             problem = "\n  ".join([f"ended with status {error.returncode}", *lines[-_SHOWN_LINES:]])
         else:
-            tried = Trial(adapter, sample, report[0] and Outcome(*report[0]), *report[1:])
+            (outcome, *fields, there), here = report, trial.texts_at(*compared)
+            suspects = [place for place, text in here.items() if there.get(place, text) != text]
+            tried = Trial(adapter, sample, outcome and Outcome(*outcome), *fields)
+            tried = tried._replace(suspects=suspects)
             kind, _, reason = tried.error.partition("\n")[0].partition(": ")
             if kind == UnsentVariableError.__name__:
                 raise RequestRefused(f"the function {self.name} cannot run on the nodes: {reason}")
@@ -173,7 +177,7 @@ class Function:
         )
 
     def _check_packages_are_unedited(self, pickled: pickling.Pickled, tried: Trial) -> None:
-        if names := edits.edited_places(pickled, tried.texts):
+        if names := edits.edited_places(pickled, tried.suspects):
             raise RequestRefused(
                 f"the function {self.name} may give other numbers in a new process than in this "
                 f"one, and so on the nodes\n  There {', '.join(names[:_SHOWN_GLOBALS])} has another"

@@ -9,6 +9,7 @@ from __future__ import annotations
 import base64
 import contextlib
 import csv
+import functools
 import hashlib
 import importlib.metadata
 import os
@@ -19,12 +20,12 @@ from collections.abc import Collection, Mapping
 from pathlib import Path
 
 _COMMON_PACKAGES = (
-    "IPython _pytest bottleneck cftime dask dateutil distributed fsspec h5netcdf h5py llvmlite "
-    "matplotlib netCDF4 numba numcodecs numpy pandas pyarrow pytest pytz scipy sklearn xarray "
-    "xclim zarr"
+    "IPython _pytest bottleneck cf_xarray cftime dask dateutil distributed flox fsspec h5netcdf "
+    "h5py llvmlite matplotlib netCDF4 numba numcodecs numpy pandas pyarrow pytest pytz scipy "
+    "sklearn xarray xclim xsdba zarr"
 )
 """Packages whose options `preparation` sends, or say only where and how this process runs."""
-WITH_CONSTANTS = ("scipy.constants", "xclim")
+WITH_CONSTANTS = ("scipy.constants", "xclim", "xsdba")
 """The parts of common packages in whose globals users also edit constants and tables."""
 
 
@@ -88,9 +89,13 @@ def with_required(names: Collection[str]) -> set[str]:
 
 def unfamiliar(names: Collection[str]) -> list[str]:
     """Those of these packages whose settings Gridshift does not know, and what only they need."""
-    common = _COMMON_PACKAGES.split()
-    others = [name for name in names if name not in common]
-    return sorted({*others, *with_required(others) - with_required(common)}) if others else []
+    others = [name for name in names if name not in _COMMON_PACKAGES.split()]
+    return sorted({*others, *with_required(others) - _needed_by_common()}) if others else []
+
+
+@functools.cache
+def _needed_by_common() -> set[str]:
+    return with_required(_COMMON_PACKAGES.split())
 
 
 def is_in_installation(path: Path) -> bool:

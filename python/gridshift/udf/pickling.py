@@ -208,7 +208,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if isinstance(value, CodeType):  # cloudpickle would drop the file's name from tracebacks.
             self._note_code(value)
             return marshal.loads, (marshal.dumps(value),)
-        is_lazy = isinstance(value, xr.Variable) and not value._in_memory
+        is_lazy = type(value) is xr.Variable and not value._in_memory
         if is_lazy and self._loads_arrays and value.nbytes <= MAX_LOADED_BYTES:
             return operator.getitem, ((value.compute(),), 0)
         # Dates are written as differences, so that 45 years of hours compress to a few kilobytes.

@@ -47,14 +47,15 @@ def watching(task: Callable[..., Any], *arguments: Any) -> Any:
     The newest xarray passes attributes on through `tg_mean(x) - 273.15` and `x * cos(x.lat)`, and
     so do its methods that change units. Here their results have those as `Inherited`.
     """
-    holders: set[Any] = {xr, xr.DataArray, xr.Dataset, xr.Variable}
+    methods = [*_CHANGE_UNITS.split(), "reduce"]
+    operators = [f"__{side}{name}__" for name in _OPERATORS.split() for side in ("", "r", "i")]
+    names = dict.fromkeys([xr, xr.DataArray, xr.Dataset, xr.Variable], methods + operators)
     for name, module in sys.modules.copy().items():
         if name.startswith("xarray.") and name.endswith(_MODULES_OF_GROUPS):
             classes = (kind for kind in vars(module).values() if isinstance(kind, type))
-            holders.update(kind for kind in classes if kind.__module__ == name)
-    operators = [f"__{side}{name}__" for name in _OPERATORS.split() for side in ("", "r", "i")]
-    for holder in holders:
-        for name in (*operators, *_CHANGE_UNITS.split(), "reduce"):
+            names |= {kind: methods for kind in classes if kind.__module__ == name}
+    for holder, own_names in names.items():
+        for name in own_names:
             if inspect.isfunction(method := getattr(holder, name, None)):
                 setattr(holder, name, _inheriting(method))
     return task(*arguments)

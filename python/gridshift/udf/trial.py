@@ -35,6 +35,9 @@ _ONE_THREAD = {
     f"{name}_NUM_THREADS": "1" for name in ("MKL", "NUMBA", "NUMEXPR", "OMP", "OPENBLAS")
 }
 _POLL_INTERVAL_S = 0.002
+_INTERPRETED_PACKAGES = ("xclim.", "xsdba.")
+_COMPILER_BYTES = 256 << 20
+"""What numba takes on a node to compile the kernels that a trial has interpreted."""
 _SHOWN_FRAMES = 4
 _MAX_STATE_DEPTH = 4
 _MAX_STATE_ITEMS = 1000
@@ -96,12 +99,14 @@ def _wait(process: subprocess.Popen[bytes], timeout_s: float) -> None:
 def try_on(
     pickled: str, places: Collection[Place], packages: Mapping[str, bool]
 ) -> tuple[Any, ...]:
-    """Calls what is `pickled`. Returns the fields of a `function.Trial`, from `outcome` on."""
+    """Calls what is `pickled`. Returns fields of a `function.Trial`, and then the `texts_at`."""
     unpickler = _unpickler(pickled)
     task, outcome, error = unpickler.load(), None, ""
     generators = [own for own in unpickler.memo.copy().values() if _holds_random_state(own)]
     del unpickler
     states = pickle.dumps(generators)
+    # The user's process compares its numbers for a less common package, and may compile them.
+    interpreted = [] if any(packages.values()) else _interpret_kernels()
     try:
         outcome = tuple(task())
     except Exception as raised:
@@ -113,10 +118,38 @@ def try_on(
         ]
         error = "".join(lines).rstrip()
     sys.settrace(None)
-    memory_bytes = _peak_memory_bytes()
+    memory_bytes = _peak_memory_bytes() + _COMPILER_BYTES * bool(interpreted)
     opened = vars(sys).get("gridshift_opened_files")  # See `opened_files.watch`.
     draws, files = pickle.dumps(generators) != states, opened.take_read() if opened else []
     return outcome, error, memory_bytes, files, draws, texts_at(places, packages)
+
+
+def _interpret_kernels() -> list[Any]:
+    """Has numba run the kernels of some packages as Python. The list grows with each such call.
+
+    Compiling them would take ten times as long as the rest of the trial (journal 4402).
+    """
+    interpreted: list[Any] = []
+    kind: Any = getattr(sys.modules.get("numba.core.dispatcher"), "Dispatcher", None)
+    if (compiled := getattr(kind, "_compile_for_args", None)) is None:
+        return interpreted
+
+    def interpret(kernel: Any, *args: Any) -> Any:
+        interpreted.append(None)
+        try:
+            result = kernel.py_func(
+                *(own.value if type(own).__name__ == "OmittedArg" else own for own in args)
+            )
+        except Exception:  # It may use what only compiled code has.
+            return compiled(kernel, *args)(*args)
+        return result.item() if isinstance(result, np.generic) else result  # As numba returns it.
+
+    def callable_for(kernel: Any, *args: Any) -> Any:
+        is_listed = str(kernel.py_func.__module__).startswith(_INTERPRETED_PACKAGES)
+        return functools.partial(interpret, kernel) if is_listed else compiled(kernel, *args)
+
+    kind._compile_for_args = callable_for
+    return interpreted
 
 
 def _holds_random_state(value: Any) -> bool:
@@ -200,10 +233,11 @@ def _text(value: Any, package: str, depth: int) -> str:
     if issubclass(kind, dict):
         # A module's own `__cached__` and the like say only how it was imported.
         items = [(key, own) for key, own in dict.items(value) if not _is_special_name(key)]
+    # A list of names is often made from a set, whose order differs in each process.
+    elif kind in (set, frozenset) or (kind is list and all(type(own) is str for own in value)):
+        items = [(member, None) for member in value]
     elif kind in (list, tuple):
         items = list(enumerate(value))
-    elif kind in (set, frozenset):
-        items = [(member, None) for member in value]
     elif str((value if issubclass(kind, type) else kind).__module__).split(".")[0] == package:
         with contextlib.suppress(TypeError):
             items = [item for item in vars(value).items() if not item[0].startswith("_")]

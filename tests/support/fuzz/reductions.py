@@ -118,6 +118,11 @@ def call_a_function(r, v, values):
                 f"chunk({v}, { ({own: 2 for own in v.x.dims[:2]} | {dim: -1}) })"
                 f".map_blocks(sent(rolled), kwargs={{'dim': {dim!r}}})"
             ),
+            lambda: f"apply(rolled, {v}, along={dim!r}, dim={dim!r})",
+            lambda: (
+                f"apply(spread_over, {v}, {v}.isel({{{dim!r}: slice({r.randint(1, 4)})}}), "
+                f"along={dim!r}, dim={dim!r})"
+            ),
         ]
     )(), KEEPS
 

@@ -33,6 +33,11 @@ def rolled(block, dim):
     return block.astype(float).roll({dim: 1})
 
 
+def spread_over(x, other, dim):
+    """Steps of `x`, less the last of `other`, which may have other labels along `dim`."""
+    return x.astype(float).isel({dim: slice(None, None, -2)}) - other.isel({dim: -1}, drop=True)
+
+
 def gaps(x, dim, whole):
     """The positions before which steps of `whole` are missing. It takes only clear cases."""
     if dim not in x.indexes or dim not in ("time", *COMPONENTS) or x.sizes[dim] < 2:
@@ -143,6 +148,11 @@ def namespace(module, sources, options=None):
         no_trial = {"memory": "180MiB", "dtype": "float64", "per_cell": True}
         return func if module is xr else gridshift.function(func, **no_trial)
 
+    def apply(func, *args, along, **kwargs):
+        if module is xr:
+            return func(*args, **kwargs)
+        return gridshift.apply(sent(func), *args, along=along, **kwargs)
+
     def computed(x):
         return x if module is xr else x.compute(temp_store=sources["home"], **options)
 
@@ -153,6 +163,6 @@ def namespace(module, sources, options=None):
         return gridshift.source(result.x, temp_store=sources["home"])
 
     functions = [like, each, runs, trend, cov, dot, index, last_minus_first, reversed_plus, rolled]
-    functions += [labels_at, regional, regridded]
+    functions += [labels_at, regional, regridded, spread_over, apply]
     names = {own.__name__: own for own in [*functions, appended, chunk, sent, computed, stored]}
     return {"np": np, "pd": pd, "xr": xr, "M": module, **names, **sources}
