@@ -231,7 +231,7 @@ REFUSED = {
     "must be reduced too": lambda a: window_of(a).mean(),
     "always skip missing": lambda a: window_of(a).mean(["time", "window"], skipna=False),
     "cannot reduce windows": lambda a: window_of(a).idxmax(["time", "window"]),
-    "along one dimension": lambda a: a.groupby(["time.month", "lat"]).mean(),
+    "can only be reduced": lambda a: a.groupby(["time.month", "lat"]) - 1,
     "the array's labels": lambda a: a.groupby(a["time.month"].isel(time=slice(1, None))).mean(),
     "needs the dimension 'month'": lambda a: a.groupby("time.month") - a.mean("time"),
     "has one key": lambda a: a.groupby(["time.month", "time.hour"]) - a,

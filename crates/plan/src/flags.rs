@@ -106,6 +106,7 @@ impl RequestFlags {
                 self.reductions()?
             };
             operators.push(Operator::Aggregate(Aggregate {
+                numbered: None,
                 is_total: false,
                 quantile_dim: false,
                 like: None,

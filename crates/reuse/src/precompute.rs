@@ -56,7 +56,7 @@ impl Declaration {
     pub fn check(&self) -> Result<(), InvalidRequest> {
         let max = MAX_STATISTICS - REQUESTED_STATISTICS;
         let unsupported = (self.reductions.iter())
-            .find(|reduction| reduction.spec().uses_position || reduction.spec().inputs > 1);
+            .find(|reduction| reduction.spec().uses_position || reduction.inputs() > 1);
         let problem = match (unsupported, Reduction::general_forms(&self.reductions).len()) {
             (Some(reduction), _) => format!("{} cannot be precomputed", reduction.name()),
             (None, count) if count == 0 || count > max => {

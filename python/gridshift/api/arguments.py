@@ -16,6 +16,7 @@ import xarray as xr
 
 from gridshift.api import label_notes
 from gridshift.api.computation import Computation
+from gridshift.api.operands import large_indexes_of
 from gridshift.api.stacked_index import check_same_cells, stack_of, with_stacked_index
 from gridshift.api.time_axis import has_dates
 
@@ -28,8 +29,9 @@ class MeetingLabels(Computation):
 
         Refuses one that has the cells of a stacked dimension in another order.
         """
-        read = set()
+        read, by_position = set(), set[Any]()
         for given in (own for own in arguments if isinstance(own, xr.DataArray | xr.Dataset)):
+            by_position.update(dim for dim in large_indexes_of(given) if dim in self.sizes)
             for name in given.coords.keys() - given.dims:
                 ours, theirs = self._template().coords.variables.get(name), given[name].variable
                 if ours is None or ours.sizes != theirs.sizes:
@@ -39,7 +41,7 @@ class MeetingLabels(Computation):
                 with contextlib.suppress(TypeError):  # Such as dates of two calendars.
                     if _may_be_made_of(given, name) and ours.broadcast_equals(theirs):
                         read.add(name)
-        return self._pinned((), read) if read else self
+        return self._pinned(by_position, read) if read or by_position else self
 
     def _pinned(self, dims: Iterable[Any], coordinates: Collection[Any] | None = None) -> Self:
         """Pins a stacked dimension by the values of its levels.

@@ -131,7 +131,7 @@ class Computation(Request):
         if options.keys() - ({"memory", "threads"} if cluster is None else set()):
             return None
         check_have_their_units(self._nodes())
-        plan, budgets = self._split_undecoded(options | WHOLE_AND_COMPACT)
+        plan, budgets = self._split_undecoded(options | WHOLE_AND_COMPACT, purpose="compute")
         limit = _MAX_INPUT_BYTES if cluster is None else _MAX_INPUT_BYTES_BESIDE_CLUSTER
         flags = engine.flags(budgets | {"max_input": limit, "functions": cluster is None})
         return in_memory.computed(self._source, plan, flags, progress)
@@ -140,7 +140,7 @@ class Computation(Request):
         self, parts: Mapping[str, xr.Dataset], companions: Mapping[str, xr.DataArray]
     ) -> Any:
         """What `compute` returns, of the requested `parts` and their `companions`."""
-        result = self._unwrap(self._combine(parts, merge_parts).load())
+        result = self._unwrap(self._with_carried(self._combine(parts, merge_parts)).load())
         if self._is_whole and isinstance(result, xr.Dataset):
             for name, companion in companions.items():
                 if not companion.ndim and name not in result.variables:  # A grid mapping.

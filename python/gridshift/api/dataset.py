@@ -31,13 +31,13 @@ from typing import (
 import xarray as xr
 
 from gridshift.api import (
+    carried,
     expressions,
     joins,
     statistics,
     views,
 )
 from gridshift.api.alignment import for_arithmetic
-from gridshift.api.bins import Binning
 from gridshift.api.coarsen import Coarsenable
 from gridshift.api.combining import as_one_array
 from gridshift.api.computation import Computation, template_of
@@ -66,9 +66,7 @@ from gridshift.escape import escape
 accept_lazy_operands()
 
 
-class Lazy(
-    Shorthands, AlongSeries, Binning, Positions, Values, Coarsenable, Interpolating, Regridding
-):
+class Lazy(Shorthands, AlongSeries, Positions, Values, Coarsenable, Interpolating, Regridding):
     """What Datasets and DataArrays share. Run as it is, a selection is a plain rechunk."""
 
     def __getattr__(self, name: str) -> Any:
@@ -172,6 +170,14 @@ class Lazy(
         array = DataArray._of(call.variables())
         array._is_named = call.template.name is not None
         return array
+
+    def _coordinate(self, name: str) -> Any:
+        """A coordinate that would have to be computed is a lazy array."""
+        host, own = carried.of_all(self._variables.values()).get(name, (None, None))
+        if not (host and own and isinstance(own.origin, Variable)) or own.lost_in:
+            return super()._coordinate(name)
+        labelled = [key for key, it in self.coords.variables.items() if {*it.dims} <= {*own.dims}]
+        return DataArray._of({name: own.variable(host).with_coordinates(labelled, of=host)})
 
     def _renamed(self, names: Mapping[str, str]) -> Self:
         new = xr.Dataset(coords=dict.fromkeys(names.values(), 0))
@@ -317,7 +323,9 @@ class DataArray(Lazy, ArrayShorthands, ArrayValues):
 
     def _place(self, path: str) -> tuple[str, str]:
         """A store keeps a coordinate's name for it: `where(x.lat > 0, x, 0)` is named lat."""
-        is_taken = path in self.dims or _has_coordinate(self._written[path], path)
+        variable = self._written[path]
+        is_taken = path in {*self.dims, *carried.carried_by(variable.node)}
+        is_taken = is_taken or _has_coordinate(variable, path)
         return "", f"{path}_values" if is_taken else path
 
     def _unwrap(self, combined: xr.Dataset) -> xr.DataArray:

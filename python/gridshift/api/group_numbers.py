@@ -8,6 +8,7 @@ import numpy as np
 import xarray as xr
 
 from gridshift.api.periods import Grouping, runs_of
+from gridshift.api.take import positions_of
 
 _FREQUENCIES = {"year": "YS", "month": "MS", "day": "D"}
 
@@ -26,4 +27,4 @@ def group_runs(grouping: Grouping, labels: xr.DataArray) -> list[list[int]]:
 def _codes(key: Any, labels: xr.DataArray) -> np.ndarray:
     if isinstance(key, str):
         return np.unique(getattr(labels.dt, key), return_inverse=True)[1]
-    return np.concatenate([start + step * np.arange(count) for start, step, count in key["codes"]])
+    return positions_of(key["codes"])

@@ -14,15 +14,15 @@ import xarray as xr
 from xarray.core.groupby import DataArrayGroupBy
 from xarray.core.resample import DataArrayResample
 
-from gridshift.api import expressions, static_variables, user_functions
+from gridshift.api import expressions, keyed, static_variables, user_functions
 from gridshift.api.computation import Computation
 from gridshift.api.elementwise import Elementwise
 from gridshift.api.group_numbers import group_runs
 from gridshift.api.indexers import as_names
+from gridshift.api.keys import key_of
 from gridshift.api.members import HasMembers, with_members
 from gridshift.api.periods import COMPONENTS, Grouping, given_key, resampling
 from gridshift.api.reductions import Dims, Reductions, missing_attribute
-from gridshift.api.regions import cells_of
 from gridshift.api.relabel import Relabelling
 from gridshift.api.time_axis import has_dates
 from gridshift.api.variable import Aggregate, Variable
@@ -30,8 +30,6 @@ from gridshift.errors import RequestRefused
 
 _ONLY_OF_NUMBERS = {"sum", "mean", "var", "std", "median", "quantile"}
 """The reductions that text does not have."""
-_IN_ANY_ORDER = {"count", "min", "max", *_ONLY_OF_NUMBERS}
-"""The reductions that are known not to depend on the order of their elements."""
 
 
 class Groupable(Relabelling, Reductions):
@@ -75,27 +73,86 @@ class Groupable(Relabelling, Reductions):
         )
 
     @with_members
-    def groupby(self, group: Any = None, **groupers: Any) -> GroupBy:
-        """Groups one dimension by a key, or by each of a list of keys.
+    def groupby(self, group: Any = None, **groupers: Any) -> Any:
+        """Groups by a key, by each of a list of keys, or by names with xarray's groupers.
 
         A key is a part of a date, such as "time.month", "time.season", "time.dayofyear" or
-        "time.hour". It may also be a coordinate's name, or a named `xarray.DataArray`.
-        One with several dimensions is a raster of regions, in which NaN belongs to none.
+        "time.hour". It may also be the name of a coordinate or a variable, or a named array, which
+        may be lazy, and may have several dimensions. Where it is NaN, an element has no group.
         """
-        if groupers or group is None:
-            raise RequestRefused(
-                'groupby takes no Grouper objects\n  Name its keys, as in groupby("time.month"), '
-                "or give it a DataArray of labels. For a TimeResampler, use resample."
-            )
-        if isinstance(group, str) and (name := group.partition(".")[0]) in self.coords:
-            with contextlib.suppress(KeyError, AttributeError):  # `_key` says what is wrong.
-                is_labels = name == group or self.coords[name].ndim > 1
-                group = self._coordinate(group) if is_labels else group
-        if isinstance(group, xr.DataArray) and group.ndim > 1:
-            self = self._meeting(group)._pinned(group.dims)
-            grouped = self._by_region(group, is_ordered=False)
-            in_order = functools.partial(self._by_region, group, is_ordered=True)
-            return Regions(**vars(replace(grouped, _in_order=in_order)))
+        if isinstance(group, Mapping) and not groupers:
+            group, groupers = None, dict(group)
+        if (group is None) == (not groupers):
+            raise RequestRefused("groupby takes either keys, or names with groupers")
+        groups = list(group) if isinstance(group, list | tuple) else [group]
+        pairs = [*groupers.items()] or [(own, xr.groupers.UniqueGrouper()) for own in groups]
+        are_plain = all(
+            type(grouper) is xr.groupers.UniqueGrouper and grouper.labels is None
+            for _, grouper in pairs
+        )
+        groups = [own for own, _ in pairs]
+        plain = functools.partial(self._listed_by, groups if groups[1:] else groups[0])
+        if are_plain and all(map(self._is_date_part, groups)):
+            return plain()
+        values = [*map(self._values_of_key, groups)]
+        is_along_one = (
+            are_plain
+            and all(isinstance(own, xr.DataArray) and own.ndim == 1 for own in values)
+            and len({own.dims for own in values}) == 1
+        )
+        if are_plain and any(own is None for own in values):
+            return plain()
+        if is_along_one and (
+            values[0].size <= keyed.MAX_LISTED_ELEMENTS
+            or values[0].name in self.dims
+            or has_dates(self._coordinate(str(values[0].dims[0])))
+        ):
+            return plain()
+        return self._keyed(values, [own for _, own in pairs], plain if is_along_one else None)
+
+    def groupby_bins(
+        self, group: Any, bins: Any, right: bool = True, labels: Any = None, **options: Any
+    ) -> keyed.Keyed:
+        """Groups by the bin in which `group` lies: a coordinate, a variable, or a named array.
+
+        The arguments are those of `pandas.cut`. Without `labels`, bins are labelled by intervals,
+        which files hold as text.
+        """
+        try:
+            grouper = xr.groupers.BinGrouper(bins, right, labels, **options)
+        except (TypeError, ValueError) as error:
+            raise RequestRefused(f"cannot make these bins: {error}") from error
+        return self._keyed([self._values_of_key(group)], [grouper])
+
+    def _is_date_part(self, group: Any) -> bool:
+        """Whether `group` names a part of a dimension's dates that the engine knows."""
+        dim, _, component = group.rpartition(".") if isinstance(group, str) else ("", "", "")
+        return component in COMPONENTS and dim in self.dims
+
+    def _values_of_key(self, group: Any) -> Any:
+        """The array that `group` is or names. None if it is neither."""
+        if not isinstance(group, str):
+            return group if isinstance(group, xr.DataArray | Groupable) else None
+        with contextlib.suppress(KeyError, AttributeError):  # `_key` says what is wrong.
+            return self[group]  # type: ignore[index]
+        return None
+
+    def _keyed(
+        self, values: Sequence[Any], groupers: Sequence[Any], plain: Any = None
+    ) -> keyed.Keyed:
+        """This array grouped by what each of xarray's `groupers` makes of its `values`."""
+        keys = [key_of(own, grouper) for own, grouper in zip(values, groupers, strict=True)]
+        for key, own in zip(keys, values, strict=True):
+            if not key.is_lazy or not {*own.dims} <= {*self.dims}:  # The engine checks the others.
+                self._check_has_labels_of(own)
+            if self._in_xarray is xr.Dataset and key.name in self._variables:
+                self = self.drop_vars(key.name)  # It becomes the labels of the groups.
+        return keyed.Keyed(self._meeting(*values), keys, plain)
+
+    def _listed_by(self, group: Any) -> GroupBy:
+        """Groups one dimension by keys whose groups the plan lists."""
+        if isinstance(group, str) and group in self.coords:
+            group = self._coordinate(group)
         groups, dates = list(group) if isinstance(group, list | tuple) else [group], {}
         for at, own in enumerate(groups):
             if isinstance(own, xr.DataArray) and has_dates(own) and own.notnull().all():
@@ -160,21 +217,12 @@ class Groupable(Relabelling, Reductions):
     def _reduced_dims(self, dim: Dims) -> tuple[str, ...]:
         return self.dims if dim is None or dim is ... else as_names(dim)
 
-    def _by_region(self, raster: xr.DataArray, is_ordered: bool) -> GroupBy:
-        cells, labels = cells_of(raster, self, is_ordered)
-        stacked = str(labels.dims[0])
-
-        def with_cells_last(variable: Variable) -> Variable:  # As xarray's `stack` has them.
-            return variable.transposed(sorted(variable.dims, key=lambda dim: dim == stacked))
-
-        return self.isel(cells)._each(with_cells_last).groupby(labels)
-
     def _key(self, group: Any) -> tuple[str, Any]:
         """The dimension along which `group` lies, and the key that stands for it in a plan."""
-        if isinstance(group, str):
+        if self._is_date_part(group):
             dim, _, component = group.rpartition(".")
-            if component in COMPONENTS and dim in self.dims:
-                return dim, component
+            return dim, component
+        if isinstance(group, str):
             try:
                 group = self._coordinate(group)
             except (KeyError, AttributeError) as error:
@@ -221,8 +269,6 @@ class Resample(HasMembers, Reductions):
     """The labels of each key that holds dates. The plan has their positions in their place."""
     _swapped: Mapping[str, str] = field(default_factory=dict, repr=False, kw_only=True)
     """The dimension of an auxiliary coordinate that is resampled, and that coordinate."""
-    _in_order: Callable[[], GroupBy] | None = field(default=None, repr=False, kw_only=True)
-    """If the cells of a raster are listed chunk by chunk, gives them row by row, as in xarray."""
 
     def reduce(
         self,
@@ -263,9 +309,6 @@ class Resample(HasMembers, Reductions):
         return replace(self, _array=self._array.astype(bool)).min(dim)
 
     def _reduce(self, how: Aggregate, dim: Dims) -> Computation:
-        if self._in_order and (how.replacement or not _IN_ANY_ORDER.issuperset(how.names)):
-            in_order = self._in_order()
-            self = replace(self, _array=in_order._array, _grouping=in_order._grouping)
         array, how = self._array, replace(how, grouped=self._grouping)
         if self._swapped and dim is not None and dim is not ...:
             dim = [self._swapped.get(name, name) for name in as_names(dim)]
@@ -357,19 +400,6 @@ class GroupBy(Resample, Elementwise):
 
 
 @dataclass(frozen=True, eq=False)
-class Regions(GroupBy):
-    """An array grouped by a raster of labels. A reduction takes the cells of each region."""
-
-    def _ungrouped(self, *_: Any, **__: Any) -> NoReturn:
-        raise RequestRefused(
-            "an array that is grouped by a raster can only be reduced\n"
-            "  Compute the values of the regions, and select them by the raster in xarray."
-        )
-
-    cumsum = _ungrouped
-
-
-@dataclass(frozen=True, eq=False)
 class Windows:
     """An array with a further dimension, along which each element has its rolling window."""
 
@@ -380,7 +410,7 @@ class Windows:
 
     def groupby(self, group: Any) -> GroupedWindows:
         """Groups the windows by keys of their elements, as in `groupby("time.dayofyear")`."""
-        grouped = self._array.groupby(group)
+        grouped = self._array._listed_by(group)
         if grouped._dim != self._dim:
             raise RequestRefused(f"the windows lie along {self._dim!r}, so group that dimension")
         grouping = replace(grouped._grouping, fields={**grouped._grouping.fields, **self._fields})

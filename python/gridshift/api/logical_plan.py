@@ -53,6 +53,8 @@ class Node:
     """For a literal, the attribute of that name, which says how its values were computed."""
     is_finite: bool = False
     """For a literal, whether it is known to hold no infinity."""
+    attachments: Sequence[str] = field(default=(), repr=False)
+    """For a large literal, the `data` of its chunks."""
     opened: Opened | None = None
     """For a scan, what its source was like when it was opened."""
     intervals: Mapping[str, Any] | None = None
@@ -63,6 +65,14 @@ class Node:
     """For the index of a stacked dimension, whether `set_index` has made it, and not `stack`."""
     label_notes: Mapping[str, str] = field(default_factory=dict)
     """For some coordinates, what the engine does not know of them. See `label_notes.py`."""
+    carried: Mapping[str, Any] = field(default_factory=dict)
+    """The coordinates that are assigned here, and that the plan lacks. See `carried.py`."""
+    may_carry: bool = field(init=False, default=False)
+    """Whether it or any node that it reads has such a coordinate."""
+
+    def __post_init__(self) -> None:
+        if self.carried or any(own.may_carry for own in self.inputs):
+            object.__setattr__(self, "may_carry", True)
 
     def then(self, op: str, **fields: Any) -> Node:
         """An operator that reads only this one."""
@@ -118,9 +128,16 @@ def with_all_inputs(nodes: Iterable[Node]) -> set[Node]:
 
 
 def operators(
-    nodes: Sequence[Node], units: Units | None = None, merges_calls: bool = False
+    nodes: Sequence[Node],
+    units: Units | None = None,
+    merges_calls: bool = False,
+    with_attachments: bool = True,
 ) -> tuple[list[dict[str, Any]], list[int]]:
-    """The distinct operators that `nodes` need, in order, and the index of each node."""
+    """The distinct operators that `nodes` need, in order, and the index of each node.
+
+    A plan that is not run can do without its attachments: the values of its large literals.
+    """
+    attachments: dict[int, Sequence[str]] = {}
     by_text: dict[str, int] = {}
     by_node: dict[Node, int] = {}
     calls: dict[str, list[int]] = {}
@@ -147,22 +164,28 @@ def operators(
                 is_unary = node.op in ("select", "rechunk", "series", "pick")
                 operator |= {"input": inputs[0]} if is_unary else {"inputs": inputs}
             by_node[node] = add(operator)
+            if node.attachments and with_attachments:
+                attachments[by_node[node]] = node.attachments
         return by_node[node]
 
     try:
         indices = [index(node) for node in nodes]
     except RecursionError:
         raise RequestRefused("this has too many steps\n  Store a part of it first.") from None
-    return [json.loads(text) for text in by_text], indices
+    listed = [json.loads(text) for text in by_text]
+    for place, data in attachments.items():
+        listed[place]["values"]["attached"]["data"] = data
+    return listed, indices
 
 
 def to_json(
     outputs: Sequence[tuple[Node, Mapping[str, Any]]],
     units: Units | None = None,
+    with_attachments: bool = True,
     **options: Any,
 ) -> str:
     """The plan that writes `outputs`, each of which is a node with its `name` and `group`."""
-    needed, indices = operators([node for node, _ in outputs], units)
+    needed, indices = operators([node for node, _ in outputs], units, False, with_attachments)
     written = [
         {"input": index} | {key: value for key, value in fields.items() if value}
         for index, (_, fields) in zip(indices, outputs, strict=True)

@@ -8,6 +8,7 @@ import hashlib
 import itertools
 import zlib
 from collections.abc import Callable, Hashable, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from typing import TYPE_CHECKING, Any
 
@@ -29,6 +30,8 @@ LITERAL_NAME = "values"
 _MAX_NANOSECOND_SPAN = np.timedelta64(100_000, "D")
 """xarray subtracts dates in their own type, which for nanoseconds overflows after 292 years."""
 _MAX_ELEMENTS = 1 << 21
+MAX_PLANNED_ELEMENTS = 1 << 18
+"""A coordinate of more numbers than this is kept out of the plan, where that is possible."""
 _MAX_TEXT_BYTES = 5 << 20
 _MAX_SENT_BYTES = 128 << 10
 """Larger values are attached: they are stored with the job, and not sent in its request."""
@@ -78,7 +81,7 @@ def list_of(numbers: np.ndarray, dims: tuple[str, ...] = ("entry",)) -> Variable
 
 
 def without_coordinates_of(template: Callable[[], Any], operand: Any) -> Any:
-    """The xarray object `operand`, without the auxiliary coordinates that `template()` has too."""
+    """The xarray object `operand`, without the large or auxiliary coordinates of `template()`."""
 
     def is_known(name: Hashable) -> bool:
         ours, theirs = operand.coords.variables[name], template().coords.variables.get(name)
@@ -86,9 +89,13 @@ def without_coordinates_of(template: Callable[[], Any], operand: Any) -> Any:
             return theirs is not None and bool(ours.equals(theirs))
         return False
 
-    return operand.drop_vars(
-        [name for name in operand.coords if name not in operand.dims and is_known(name)]
-    )
+    others = operand.coords.keys() - operand.dims
+    return operand.drop_vars([*filter(is_known, [*others, *large_indexes_of(operand)])])
+
+
+def large_indexes_of(operand: Any) -> list[Hashable]:
+    """The dimensions of `operand` with so many labels that it meets a lazy array by position."""
+    return [dim for dim in operand.indexes if operand.sizes.get(dim, 0) > MAX_PLANNED_ELEMENTS]
 
 
 def holding(name: str, coordinate: AnyVariable, bounds: Bounds | None = None) -> Variable:
@@ -147,7 +154,8 @@ def _literal(
     dims = tuple(map(str, values.dims)) or (DUMMY_DIM,)
     auxiliary = {str(name): it.dims for name, it in coordinates.items() if it.dims != (name,)}
     fields = {"dims": dims, "shape": values.shape or (1,), "values": numbers, "coordinates": labels}
-    node = Node("literal", {**fields, "coordinate_dims": auxiliary or None})
+    data = numbers.get("attached", {}).pop("data", ())
+    node = Node("literal", {**fields, "coordinate_dims": auxiliary or None}, attachments=data)
     node = label_notes.noted(node, label_notes.notes_for(coordinates))
     return Variable("", node, LITERAL_NAME, dims, values.dtype == bool)
 
@@ -250,7 +258,8 @@ def _numbers(
         [slice(start, start + step) for start in range(0, length, step)]
         for length, step in zip(values.shape, shape, strict=True)
     )
-    chunks = [_compressed(values[box], level=1) for box in itertools.product(*cuts)]
+    with ThreadPoolExecutor() as pool:
+        chunks = [*pool.map(lambda box: _compressed(values[box], 1), itertools.product(*cuts))]
     described = {"dtype": values.dtype.name, "chunks": shape, "attributes": attributes}
     hashes = [hashlib.sha256(chunk).hexdigest()[:32] for chunk in chunks]
     texts = [base64.b64encode(chunk).decode() for chunk in chunks]

@@ -17,6 +17,8 @@ from gridshift.errors import RequestRefused
 COMPONENTS = ("year", "quarter", "season", "month", "dayofyear", "day", "hour", "minute")
 """The parts of a date that the engine can group by."""
 
+_MAX_CHANGES = 1 << 20
+"""A plan is too long before the steps of a given key have changed this often."""
 _CALENDAR_PERIODS = {
     **dict.fromkeys(["year", "YS", "YS-JAN", "YE", "YE-DEC"], "year"),
     **dict.fromkeys(["month", "MS", "ME"], "month"),
@@ -97,6 +99,11 @@ def given_key(group: xr.DataArray) -> dict[str, Any]:
         raise RequestRefused(
             f"cannot group by the values of {group.name!r}\n"
             "  They must be finite numbers or strings. Select the elements that have one first."
+        )
+    if np.count_nonzero(np.diff(codes, 2)) > _MAX_CHANGES:
+        raise RequestRefused(
+            f"{group.name!r} changes too often for its groups to be listed\n"
+            "  Such groups take count, sum, mean, min, max, std and var, and no arithmetic."
         )
     return {"name": str(group.name), "labels": {kind: labels.tolist()}, "codes": runs_of(codes)}
 

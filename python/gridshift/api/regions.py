@@ -6,26 +6,18 @@ import numpy as np
 import xarray as xr
 
 from gridshift.api.selections import Selections
-from gridshift.errors import RequestRefused
 
 
 def cells_of(
     raster: xr.DataArray, array: Selections, is_ordered: bool
 ) -> tuple[dict[str, xr.DataArray], xr.DataArray]:
-    """The indexers of the cells of `array` that have a label in `raster`, and those labels.
+    """The indexers of the cells of `array` whose group in `raster` is not -1, and those groups.
 
     If `is_ordered`, they come row by row, as in xarray. Otherwise the cells of one stored chunk
     come together, so that each chunk is read once.
     """
     dims = [str(dim) for dim in raster.dims]
-    for dim in dims:
-        is_aligned = raster.sizes[dim] == array.sizes.get(dim) and (
-            dim not in raster.coords
-            or raster.get_index(dim).equals(array._coordinate(dim).to_index())
-        )
-        if not is_aligned:
-            raise RequestRefused(f"{raster.name!r} does not have the array's labels along {dim!r}")
-    cells = np.nonzero(raster.notnull().values)
+    cells = np.nonzero(raster.values >= 0)
     plan = array.isel({str(dim): slice(1) for dim in array.sizes if dim not in dims})._plan_alone()
     scan = max(plan.stages[0]["scans"], key=lambda scan: len(scan["dims"]))
     chunks = dict(zip(scan["dims"], scan["chunks"], strict=True))

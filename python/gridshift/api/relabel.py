@@ -7,7 +7,7 @@ from typing import Any, Self
 
 import xarray as xr
 
-from gridshift.api import cell_bounds
+from gridshift.api import carried, cell_bounds
 from gridshift.api.bookkeeping import Bookkeeping, of_xarray
 from gridshift.api.label_notes import RECOMPUTED
 from gridshift.errors import RequestRefused
@@ -31,6 +31,10 @@ class Relabelling(Bookkeeping):
             name: labels(self) if callable(labels) else labels
             for name, labels in {**(coords or {}), **by_name}.items()
         }
+        if lazy := {name: own for name, own in given.items() if self._is_lazy_label(name, own)}:
+            self = self._with_lazy_coordinates(lazy)
+            if not (given := {name: own for name, own in given.items() if name not in lazy}):
+                return self
         for name, labels in given.items():
             # A side of the bounds has itself as a coordinate, which must not replace them.
             if isinstance(labels, xr.DataArray) and labels.name in self._describe().companions:
@@ -64,3 +68,30 @@ class Relabelling(Bookkeeping):
         bounds = cell_bounds.by_position(self, assigned, given)
         pinned = self._meeting(*given.values())._pinned(dims, bounds if are_labelled else None)
         return pinned._with_coordinates(assigned, bounds)._noting(recomputed)
+
+    def _is_lazy_label(self, name: str, labels: Any) -> bool:
+        return isinstance(labels, Relabelling) and name not in self.dims
+
+    def _with_lazy_coordinates(self, given: Mapping[str, Any]) -> Self:
+        """The same variables with coordinates that are computed only if they are needed."""
+        holders = {}
+        for name, labels in given.items():
+            if name in getattr(self._template(), "data_vars", ()):
+                raise RequestRefused(f"{name} is a variable\n  Drop or rename it first.")
+            if not isinstance(like := labels._template(), xr.DataArray):
+                raise RequestRefused(f"the coordinate {name} must be one array")
+            self._check_has_labels_of(like)
+            holders[name] = carried.of_lazy(labels._pinned(labels.dims, ())._operand(""), like)
+        dims = {dim for holder in holders.values() for dim in holder.dims}
+        return self._pinned(dims, ())._with_holders(holders)
+
+    def _check_has_labels_of(self, other: Any) -> None:
+        """Refuses the array `other`, unless this one has its dimensions, with the same labels."""
+        for dim, size in other.sizes.items():
+            if size != self.sizes.get(dim) or (
+                dim in other.indexes
+                and not other.indexes[dim].equals(self._coordinate(dim).to_index())
+            ):
+                raise RequestRefused(
+                    f"{other.name!r} does not have the array's labels along {dim!r}"
+                )

@@ -9,7 +9,7 @@ from typing import Any, Literal, NamedTuple, Self, TypedDict
 
 import xarray as xr
 
-from gridshift.api import chains, encoding, logical_plan, undecoded
+from gridshift.api import carried, chains, encoding, logical_plan, undecoded
 from gridshift.api.encoding import Encoding, in_plan
 from gridshift.api.intervals import with_intervals
 from gridshift.api.label_notes import TEXT_WITH_GAPS, note_of, with_noted_labels
@@ -196,13 +196,22 @@ class Request(Schema):
             requested = self._parts(stored, only_requested=True)
             parts = {path: without_values(part) for path, part in requested.items()}
             companions = companions_of(stored, parts)
-            template = self._combine(parts, merge_templates)
+            template = self._with_carried(self._combine(parts, merge_templates))
             self._described = _Described(self._written, template, parts, digests, companions)
         return self._described
 
+    def _with_carried(self, combined: Any) -> Any:
+        """What `_combine` has given, with the coordinates that the plan has left out."""
+        from gridshift.api.computation import Computation
+
+        def compute(variable: Variable) -> Any:
+            return Computation({"its values": variable}).compute()["its values"].values
+
+        return carried.with_carried(combined, self._written.values(), compute)
+
     def _planned(self) -> tuple[dict[str, bytes], dict[str, dict[str, str]]]:
         """The metadata that a job would write, and the digests of each variable's labels."""
-        plan, _ = self._split_undecoded(WHOLE_AND_COMPACT)
+        plan, _ = self._split_undecoded(WHOLE_AND_COMPACT, purpose="describe")
         objects, digests = planned_objects(self._source, plan)
         by_output = zip(self._outputs(), digests, strict=True)
         by_path = {path: by_dim for (paths, *_), by_dim in by_output for path in paths}
@@ -335,14 +344,29 @@ class Request(Schema):
         requires_units: bool = False,
         is_netcdf: bool = False,
         default_encoding: Encoding | None = None,
+        purpose: Literal["describe", "compute", "store"] = "store",
     ) -> tuple[str, dict[str, Any]]:
         """Like `_split`, for the values as `compute` gives them."""
         of_write: dict[str, Any] = {name: options.get(name) for name in _OF_WRITE}
         of_write["encoding"] = in_plan(options.get("encoding"), is_netcdf, default_encoding or {})
         outputs = [(node, fields) for _, node, fields in self._outputs()]
+        if purpose != "describe":
+            coordinates = carried.outputs_of(self._written.values(), purpose == "compute")
+            if coordinates and any(fields["group"] for _, fields in outputs):
+                raise RequestRefused(
+                    f"groups cannot hold the lazy or large coordinate {min(coordinates)}\n"
+                    "  Drop it, or make it a variable."
+                )
+            outputs += [(node, {"name": name}) for name, node in coordinates.items()]
+            if coordinates:  # xarray reads this as the coordinates of a whole Dataset.
+                of_write["added_attributes"] = {"coordinates": " ".join(coordinates)}
         nodes = logical_plan.with_all_inputs(node for node, _ in outputs) if requires_units else ()
         plan = logical_plan.to_json(
-            outputs, required_units(nodes), attributes=self._attributes, **of_write
+            outputs,
+            required_units(nodes),
+            purpose != "describe",
+            attributes=self._attributes,
+            **of_write,
         )
         return plan, node_options_of(options)
 

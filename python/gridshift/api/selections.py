@@ -11,7 +11,7 @@ from typing import Any, Self
 import numpy as np
 import xarray as xr
 
-from gridshift.api import cell_bounds
+from gridshift.api import carried, cell_bounds
 from gridshift.api.arguments import MeetingLabels
 from gridshift.api.computation import Computation, corner_of
 from gridshift.api.elementwise import Elementwise
@@ -234,14 +234,23 @@ class Selections(InPlace, MeetingLabels, Elementwise):
         Those have only the `bounds` that are given here.
         """
         holders = {
-            str(name): holding(str(name), labels, (bounds or {}).get(name))
+            str(name): carried.of_values(labels)
+            if carried.is_large(str(name), labels)
+            else holding(str(name), labels, (bounds or {}).get(name))
             for name, labels in coordinates.items()
         }
+        return self._with_holders(holders)
+
+    def _with_holders(self, holders: Mapping[str, Variable | carried.Carried]) -> Self:
+        """The same variables, each with those of the coordinates in `holders` that fit it."""
 
         def assign(variable: Variable) -> Variable:
             for name, holder in holders.items():
                 if set(holder.dims) <= set(variable.dims):
-                    variable = variable.with_coordinates([name], of=holder)
+                    if isinstance(holder, Variable):
+                        variable = variable.with_coordinates([name], of=holder)
+                    else:
+                        variable = carried.carrying(variable, name, holder)
                 elif name not in {*variable.dims, *holder.dims}:  # It may have an older one.
                     variable = variable.without_coordinates([name])
             return variable

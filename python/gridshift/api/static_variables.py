@@ -32,7 +32,9 @@ def reduce(
         raise RequestRefused(
             f"{lacking} have no dimension {how.over[0]!r}\n  Leave them out first."
         )
-    reduced = {name: _reduced(variable, how, template) for name, variable in variables.items()}
+    reduced = {
+        name: along_own_dims(variable, how, template) for name, variable in variables.items()
+    }
     if not how.grouped or how.functions[1:]:
         return reduced
     static = [name for name, variable in variables.items() if how.grouped.dim not in variable.dims]
@@ -45,7 +47,10 @@ def reduce(
     return reduced
 
 
-def _reduced(variable: Variable, how: Aggregate, template: Callable[[], xr.Dataset]) -> Variable:
+def along_own_dims(
+    variable: Variable, how: Aggregate, template: Callable[[], xr.Dataset]
+) -> Variable:
+    """`how` of `variable`, along those of the reduced dimensions that it has."""
     over = tuple(dim for dim in how.over if dim in variable.dims)
     is_grouped = how.grouped and how.grouped.dim in variable.dims
     is_unchanged = how.functions[1:] or ({*how.names} <= _KEEP_ONE_VALUE and not how.replacement)

@@ -32,6 +32,11 @@ class Take:
         return replace(variable, node=node, dims=dims)
 
 
+def positions_of(runs: list[list[int]]) -> np.ndarray:
+    """The positions that the `runs` of a take stand for."""
+    return np.concatenate([start + step * np.arange(count) for start, step, count in runs])
+
+
 def _runs(positions: np.ndarray) -> list[list[int]]:
     """`positions` as arithmetic progressions: a start, a step and a count for each."""
     steps = np.diff(positions)

@@ -146,6 +146,10 @@ class Variable:
 
     def with_coordinates(self, names: Collection[str], of: Variable) -> Variable:
         """The same values with some coordinates `of` another array, which is not computed."""
+        if of.node.may_carry:
+            from gridshift.api.carried import taking_over
+
+            return taking_over(self, names, of)
         return self.relabel({"assign": list(names)}, of) if names else self
 
     def requiring(self, other: Variable) -> Variable:

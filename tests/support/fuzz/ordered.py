@@ -95,6 +95,21 @@ def bins(r, v, _):
     return f"{v}.groupby_bins({group}, {edges}, {r.random() < 0.7}, {labels}){call}", kind
 
 
+@step(3)
+def lazy_key(r, v, _):
+    """xarray's versions differ about the count and the sum of a group without valid values."""
+    if not (v.sharp and is_array(v) and has_only(v, "f") and is_finite(v)):
+        return None
+    dropped = dict.fromkeys(some_dims(r, v)[1:], 0)
+    group = f"{v}.isel({dropped}, drop=True).reset_coords(drop=True).rename('z')"
+    edges = r.choice([[-15, 0, 0.05, 100], [-100, -50, 1, 500], [-1e9, 2, 280, 1e9]])
+    call, kind = r.choice(
+        [("min()", KEEPS), ("max(...)", KEEPS)]
+        + [(f"{name}()", BLURS) for name in ("mean", "std", "var")]
+    )
+    return f"{v}.groupby_bins({group}, {edges}, {r.random() < 0.7}, [1, 2, 3]).{call}", kind
+
+
 @step()
 def weighted_pair(r, v, values):
     other, dim = r.choice(values), dim_of(r, v)

@@ -65,6 +65,12 @@ pub(crate) fn of_values(
         };
         return Ok(Some(Labels::Text(elements.map(text).collect())));
     };
+    // The cells of a mesh have tens of millions of such labels.
+    if *encoding == (Encoding { fill: encoding.fill, ..Encoding::plain(Dtype::I64) }) {
+        let plain = bytes.as_chunks().0.iter().map(|element| i64::from_ne_bytes(*element));
+        let numbers = plain.map(|number| StoredNumber::Integer(number.into()));
+        return numeric(attributes, encoding, &numbers).map(Some).map_err(Undecodable::Dates);
+    }
     let numbers = elements.map(|element| decode_value(encoding, bits_of(element)));
     numeric(attributes, encoding, &numbers).map(Some).map_err(Undecodable::Dates)
 }

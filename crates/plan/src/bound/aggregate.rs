@@ -12,7 +12,7 @@ use super::{
     graph::{
         AggregateNode, Axis, AxisLabels, Graph, Node, NodeId, NodeKind, Role, TileLengths, repeated,
     },
-    keys, map, partial_sums,
+    keys, map, numbered, partial_sums,
     periods::split,
     reduced::{Reducing, label_origin},
     runs,
@@ -35,6 +35,8 @@ pub(super) fn bind(
     let reductions = resolve(id, aggregate)?;
     let input = if let [only] = inputs {
         only.to_vec()
+    } else if let Some(groups) = &aggregate.numbered {
+        vec![numbered::pair(graph, id, groups, inputs)?]
     } else {
         let arguments: Vec<_> = (0..inputs.len()).map(Expr::input).collect();
         let pair = map::combine(graph, id, map::operands_of(id, inputs)?, &[], &arguments)?;
@@ -93,7 +95,7 @@ fn reduce(
     let (array, blocks) = blocks::cut(graph, aggregate, array)?;
     let mut reducing = Reducing::new(graph, &array, groups, new_dims, gives_labels)?;
     (reducing.blocks, reducing.skips_nan) = (blocks, aggregate.min_count != MinCount::All);
-    let (input, counting) =
+    let (input, mut counting) =
         (&reducing.input, count_of(graph, &reducing, aggregate.min_count, true)?);
     // xarray's count of a group without elements is NaN, and so is a sum of booleans here.
     let is_count = matches!(reductions, [only] if only.name() == "count");
@@ -102,19 +104,23 @@ fn reduce(
         let valid = map::combine(graph, id, vec![array.clone()], &[], &[is_valid])?;
         return reduce(graph, id, aggregate, &[Reduction::of("sum")], &valid);
     }
-    let reduced = reducing.reduced(graph, &counting.roles)?;
-    let with_count = [reductions, &[Reduction::of("count")]].concat();
+    let mut reduced = reducing.reduced(graph, &counting.roles)?;
+    let add_dim = |groups| numbered::add_dim(graph, &mut reduced.array, groups);
+    let groups = aggregate.numbered.as_ref().map(add_dim).transpose()?;
+    (counting.reduction, counting.has_layers) = (reductions[0].counting(), groups.is_some());
+    let with_count = [reductions, &[counting.reduction.clone()]].concat();
     let merged =
         partial_sums::merged(graph, input.node, &counting, &with_count)?.unwrap_or_default();
-    let (count, derivation) = add_reduction(graph, input, counting.clone())?;
+    let (count, derivation) = add_reduction(graph, input, counting.clone(), groups.as_ref())?;
     let count =
         merged.last().map_or_else(|| contraction::at_readers(graph, count), |&node| Ok(node))?;
     let count = Some((count, derivation));
     let of_reduction = |(number, reduction): (usize, &Reduction)| {
         let has_layers = has_layers(reduction);
         let labelled = bind_labels(graph, reduction.clone(), input, &counting)?;
-        let node = AggregateNode { reduction: labelled, has_layers, ..counting.clone() };
-        let (node, derivation) = add_reduction(graph, input, node)?;
+        let mut node = AggregateNode { reduction: labelled, ..counting.clone() };
+        node.has_layers |= has_layers;
+        let (node, derivation) = add_reduction(graph, input, node, groups.as_ref())?;
         let node = merged
             .get(number)
             .map_or_else(|| contraction::at_readers(graph, node), |&node| Ok(node))?;
@@ -213,11 +219,15 @@ fn resolve(id: OperatorId, aggregate: &Aggregate) -> Result<Vec<Reduction>, Inva
             return Err(InvalidRequest::option(Flag::MinCount, problem, advice));
         }
     }
+    let reductions = match &aggregate.numbered {
+        Some(groups) => numbered::reductions(id, aggregate, groups, reductions)?,
+        None => reductions,
+    };
     let given = aggregate.inputs.len();
-    if let Some(spec) = reductions.iter().map(Reduction::spec).find(|spec| spec.inputs != given) {
-        let problem = format!("it takes {} variables, and is given {given}", spec.inputs);
+    if let Some(reduction) = reductions.iter().find(|reduction| reduction.inputs() != given) {
+        let problem = format!("it takes {} variables, and is given {given}", reduction.inputs());
         return refuse(
-            spec.name,
+            reduction.name(),
             &problem,
             "give them in Python, or as the inputs of a plan's aggregate",
         );
@@ -366,11 +376,12 @@ fn bind_labels(
     }
 }
 
-/// Adds the node and the derivation of one reduction of `array`.
+/// Adds the node and the derivation of one reduction of `array`. It has the axis of any numbered `groups`.
 fn add_reduction(
     graph: &mut Graph,
     array: &Array,
     aggregate: AggregateNode,
+    groups: Option<&Axis>,
 ) -> Result<(NodeId, usize), InvalidRequest> {
     let AggregateNode { roles, reduction, min_count, extreme_type, .. } = &aggregate;
     let input = &graph.nodes[array.node];
@@ -390,6 +401,7 @@ fn add_reduction(
         let labels = AxisLabels::Quantiles(levels.to_vec());
         kept.insert(0, Axis { dim: QUANTILE.into(), range: 0..levels.len() as u64, labels });
     }
+    kept.splice(..0, groups.cloned());
     let input_encoding = Encoding { extreme_type: *extreme_type, ..input.encoding.clone() };
     let encoding = OutputArray::of(reduction, &input_encoding).encoding();
     let gives_label = reduction.spec().result == ResultType::Coordinate;

@@ -52,6 +52,7 @@ pub(super) fn bind_dot(
         return Err(invalid_operator(id, "the products of its inputs must be floats"));
     }
     let sum = Aggregate {
+        numbered: None,
         inputs: vec![id],
         grouping: None,
         blocks: BTreeMap::new(),
@@ -176,6 +177,7 @@ pub(super) fn at_readers(graph: &mut Graph, id: NodeId) -> Result<NodeId, Invali
     let reduced: Vec<_> = reduced.map(|(axis, _)| axis).collect();
     let has_groups = roles.iter().any(|role| !matches!(role, Role::Kept | Role::Collapsed));
     if has_groups
+        || aggregate.has_layers
         || !FormulaReducer::supports(&reduction)
         || !pays(graph, &operands, &axes, &reduced)
     {

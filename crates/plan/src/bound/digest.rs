@@ -12,7 +12,7 @@
 
 use std::collections::BTreeMap;
 
-use gridshift_grid::{InvalidRequest, Labels, Period};
+use gridshift_grid::{Integers, InvalidRequest, Labels, Period};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::{
@@ -116,7 +116,19 @@ fn check_days(graph: &Graph, axis: &Axis, months: &str) -> Result<(), InvalidReq
 pub(super) fn digest(graph: &Graph, axis: &Axis) -> String {
     let mut hasher = Xxh3::new();
     hasher.update(&axis.len().to_le_bytes());
-    if let Some(labels) = graph.labels(axis) {
+    if let Some(Labels::Integers(Integers::Signed(values))) = graph.labels(axis) {
+        // The same text as below, without allocating: the cells of a mesh are tens of millions.
+        let mut text = Vec::new();
+        for part in values[axis.range.start as usize..axis.range.end as usize].chunks(1024) {
+            text.clear();
+            for value in part {
+                text.push(b'"');
+                serde_json::to_writer(&mut text, value).expect("a vector takes any bytes");
+                text.push(b'"');
+            }
+            hasher.update(&text);
+        }
+    } else if let Some(labels) = graph.labels(axis) {
         for index in axis.range.clone() {
             match labels {
                 Labels::Times(times) => hasher.update(&times.nanos_since_1970(index).to_le_bytes()),

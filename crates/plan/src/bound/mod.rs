@@ -19,6 +19,7 @@ pub(crate) mod keys;
 mod links;
 mod lookup;
 mod map;
+mod numbered;
 mod operators;
 pub(crate) mod other_periods;
 mod packed;

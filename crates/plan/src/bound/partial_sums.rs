@@ -98,6 +98,7 @@ fn steps(graph: &mut Graph, input: NodeId, counting: &AggregateNode) -> Option<S
     // The mean of dates is checked against the range of dates, which their sum would exceed.
     if !graph.is_for_updates
         || graph.nodes[input].encoding.date_range.is_some()
+        || counting.has_layers
         || counting.min_count != MinCount::default()
         || graph.has_empty_group(roles)
         || graph.periods_of(along).is_some()

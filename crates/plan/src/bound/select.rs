@@ -223,7 +223,8 @@ impl Pushdown<'_, '_> {
     ) -> Result<Option<NodeId>, InvalidRequest> {
         let axis = narrowed.axis(self.dim).expect("the node has been narrowed along it");
         let mut positions = positions.clone();
-        if matches!(axis.labels, AxisLabels::Quantiles(_)) {
+        let is_layers = aggregate.has_layers && narrowed.axes[0].dim == self.dim;
+        if is_layers || matches!(axis.labels, AxisLabels::Quantiles(_)) {
             return Ok(None);
         }
         let graph = &*self.graph;

@@ -373,6 +373,9 @@ pub struct Aggregate {
     /// The dimensions among `over` that are reduced block by block.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub blocks: BTreeMap<String, Coarsening>,
+    /// The groups that the elements of each cell fall into, by the numbers in a second input.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub numbered: Option<NumberedGroups>,
     /// The dimensions to reduce, at least one. If `None`, each array's time axis.
     #[serde(default)]
     pub over: Option<Vec<String>>,
@@ -391,6 +394,17 @@ pub struct Aggregate {
     /// `None`, the quantiles come first, and all scalar coordinates stay.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub like: Option<Container>,
+}
+
+/// Groups whose numbers are data. An element whose number is missing, or is not from 0 to below
+/// `size`, belongs to none.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NumberedGroups {
+    /// The dimension of the groups. It comes first in the result, and has no labels.
+    pub dim: String,
+    /// How many groups there are.
+    pub size: u64,
 }
 
 /// A kind of xarray object. Each orders the dimensions of a grouped reduction in its own way.

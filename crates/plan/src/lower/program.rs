@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use gridshift_grid::InvalidRequest;
-use gridshift_reduce::{Aggregation, MinCount, Program, Reduction, ResultType, TileOp};
+use gridshift_reduce::{Aggregation, MinCount, Program, ResultType, TileOp};
 
 use super::placement::{Placements, Shuffle};
 use crate::bound::graph::{Axis, Graph, NodeId, NodeKind, Role};
@@ -182,10 +182,11 @@ impl Builder<'_> {
                 placements.resolve(aggregate.input),
                 placements.groupings_of(node),
                 aggregate.min_count,
+                aggregate.reduction.groups(),
             );
             Some((key, &aggregate.reduction))
         };
-        let (key @ (_, path, min_count), _) = step(node).expect("the node is an aggregate");
+        let (key @ (_, path, min_count, _), own) = step(node).expect("the node is an aggregate");
         let (mut reductions, mut counts) = (Vec::new(), Vec::new());
         for &peer in peers {
             let Some((_, reduction)) = step(peer).filter(|(other, _)| *other == key) else {
@@ -203,7 +204,7 @@ impl Builder<'_> {
         }
         self.number(counts);
         if reductions.is_empty() {
-            reductions.push(Reduction::of("count"));
+            reductions.push(own.counting());
         }
         let known = self.groupings.iter().position(|known| *known == path);
         let grouping = known.unwrap_or(self.groupings.len());

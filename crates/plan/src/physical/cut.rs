@@ -239,7 +239,9 @@ impl StageBuilder<'_> {
             let keyed = tiling.sections.first().map(|section| section.keys.lengths.len() as u64);
             let folded = pipeline.fold().map(|_| tiling.tiles.longest());
             let own = tiling.groups.as_ref().map(|groups| groups.per_tile).or(folded);
-            let own = keyed.or(own.filter(|_| is_intermediate));
+            let mut reductions = lowered.program.branches.iter().flat_map(|own| &own.reductions);
+            let numbered = reductions.find_map(gridshift_reduce::Reduction::groups);
+            let own = keyed.or(numbered).or(own.filter(|_| is_intermediate));
             groupings(tiling)
                 .iter()
                 .skip(lowered.series.is_some().into())

@@ -152,15 +152,21 @@ pub(crate) struct Values<'a> {
     /// integers and for the sums that an [additive](Accumulator::is_additive) accumulator may be
     /// given.
     pub residues: &'a [f64],
+    /// The cell of each value, in place of `cell` and `direction`. Empty, except for a reduction
+    /// [of each group](Reduction::for_each_group).
+    pub scattered: &'a [usize],
 }
 
 impl Values<'_> {
     /// Each cell and value.
     pub fn each(&self) -> impl Iterator<Item = (usize, f64)> {
-        self.rounded
-            .iter()
-            .enumerate()
-            .map(|(i, &value)| (self.direction.advance(self.cell, i), value))
+        self.rounded.iter().enumerate().map(|(index, &value)| (self.cell_of(index), value))
+    }
+
+    /// The cell of the value with this `index`.
+    #[inline(always)]
+    pub fn cell_of(&self, index: usize) -> usize {
+        self.scattered.get(index).copied().unwrap_or(self.direction.advance(self.cell, index))
     }
 
     /// The position of each value, in the order of [`each`](Self::each).
@@ -173,6 +179,10 @@ impl Values<'_> {
     /// `move` closure: one that captures by reference was half as fast.
     #[inline(always)]
     pub fn fold_into<S: Copy>(&self, states: &mut [S], step: impl Fn(S, f64) -> S) {
+        if !self.scattered.is_empty() {
+            let each = self.scattered.iter().zip(self.rounded);
+            return each.for_each(|(&cell, &value)| states[cell] = step(states[cell], value));
+        }
         let states = &mut states[self.cell..];
         vectorised!(self.isa, |_simd| match self.direction {
             Direction::Across => {

@@ -192,7 +192,14 @@ fn add_presums(
     });
     let rounded = &sums.rounded[..len];
     let residues = if presummer.has_residues() { &sums.residues[..len] } else { &[] };
-    let inputs =
-        [Values { isa, cell, direction: Direction::Across, position: 0, rounded, residues }];
+    let inputs = [Values {
+        isa,
+        cell,
+        direction: Direction::Across,
+        position: 0,
+        rounded,
+        residues,
+        scattered: &[],
+    }];
     accumulators.each.iter_mut().for_each(|accumulator| accumulator.update(&inputs));
 }

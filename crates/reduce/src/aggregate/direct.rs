@@ -36,7 +36,10 @@ impl DirectAggregation {
         let has_accumulator = reduction.spec().result != ResultType::ValidCount;
         let arrays = output_arrays(slice::from_ref(reduction), encoding);
         Self {
-            aggregates: Aggregates(Vec::from_iter(has_accumulator.then(|| (0, reduction.clone())))),
+            aggregates: Aggregates {
+                each: Vec::from_iter(has_accumulator.then(|| (0, reduction.clone()))),
+                groups: None,
+            },
             decoder: ValueDecoder::new(encoding, false),
             outputs: Outputs { arrays, min_count, date_ranges: Vec::new() },
         }
@@ -51,7 +54,8 @@ impl DirectAggregation {
     /// Empty accumulators for `tile`, which has no padding.
     pub fn begin(&self, tile: &Tile) -> Accumulating<'_> {
         let cells = Cells::new(tile);
-        let accumulators = Accumulators::new(&self.aggregates, &self.decoder, 0..cells.count);
+        let accumulators =
+            Accumulators::new(&self.aggregates, &self.decoder, &cells, 0..cells.count);
         Accumulating { aggregation: self, cells, accumulators }
     }
 }

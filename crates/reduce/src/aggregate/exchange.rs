@@ -175,7 +175,7 @@ impl Exchange for PartialAggregation {
     }
 
     fn costs(&self, tile: &Tile) -> TileCosts {
-        self.costs_of(&Cells::new(tile), 1)
+        self.costs_of(&self.aggregates.cells(tile), 1)
     }
 
     fn codec(&self) -> &dyn BlockCodec {
@@ -184,14 +184,14 @@ impl Exchange for PartialAggregation {
 
     fn sender(self: Arc<Self>, tile: &Tile) -> Box<dyn BlockSender> {
         if self.at_readers {
-            Box::new(self.partial(Cells::new(tile)))
+            Box::new(self.partial(self.aggregates.cells(tile)))
         } else {
             ForTile::boxed(self, tile)
         }
     }
 
     fn receiver(&self, tile: &Tile) -> Box<dyn BlockReceiver + '_> {
-        ForTile::boxed(self, tile)
+        Box::new(ForTile { exchange: self, cells: self.aggregates.cells(tile) })
     }
 }
 

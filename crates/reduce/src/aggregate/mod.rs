@@ -23,6 +23,8 @@ mod sender;
 mod state;
 mod superaccumulator;
 
+use gridshift_grid::Tile;
+
 use self::{accumulator::BAD_STATE, column::PAGE_CELLS, state::DecodeBuffer};
 pub(crate) use self::{
     accumulator::{Accumulator, AccumulatorArgs, CellBytes, Scalar, Values},
@@ -48,16 +50,20 @@ fn zeros<T: Clone + Default>(len: usize) -> Vec<T> {
     zeros
 }
 
-/// The reductions of a request that have accumulators, each with the index of its output array.
-/// There may be none: valid values are always counted.
+/// The reductions of a request that have accumulators.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Aggregates(pub Vec<(usize, Reduction)>);
+pub(crate) struct Aggregates {
+    /// Each with the index of its output array. There may be none: valid values are always counted.
+    pub each: Vec<(usize, Reduction)>,
+    /// Their [groups](Reduction::for_each_group), if they have any. Each is a layer of cells.
+    pub groups: Option<u64>,
+}
 
 impl Aggregates {
     /// A new accumulator of each reduction that no earlier one serves.
     fn accumulators(&self, decoder: &ValueDecoder, cells: usize) -> Vec<Box<dyn Accumulator>> {
         let mut each = Vec::<Box<dyn Accumulator>>::new();
-        for (_, reduction) in &self.0 {
+        for (_, reduction) in &self.each {
             if !each.iter().any(|earlier| earlier.also_serves(reduction)) {
                 each.push(
                     reduction
@@ -71,12 +77,18 @@ impl Aggregates {
 
     /// The number of variables that each input chunk must hold.
     fn inputs(&self) -> usize {
-        self.0.iter().map(|(_, reduction)| reduction.spec().inputs).max().unwrap_or(1)
+        let variables = self.each.iter().map(|(_, reduction)| reduction.spec().inputs);
+        variables.max().unwrap_or(1) + usize::from(self.groups.is_some())
+    }
+
+    /// The cells of `tile`, in a layer for each group.
+    fn cells(&self, tile: &Tile) -> Cells {
+        Cells::new(tile).in_layers(self.groups.unwrap_or(1) as usize)
     }
 
     /// Whether a reduction needs each value's position along the reduced axis.
     pub fn use_positions(&self) -> bool {
-        self.0.iter().any(|(_, reduction)| reduction.spec().uses_position)
+        self.each.iter().any(|(_, reduction)| reduction.spec().uses_position)
     }
 
     /// The size of one cell, with its count and all its accumulators.
@@ -91,7 +103,7 @@ impl Aggregates {
         // One input is decoded on the stack.
         let decode_bytes =
             if self.inputs() > 1 { self.inputs() * size_of::<DecodeBuffer>() } else { 0 };
-        (self.0.len() + 1) * ACCUMULATOR_OVERHEAD_BYTES
+        (self.each.len() + 1) * ACCUMULATOR_OVERHEAD_BYTES
             + decode_bytes
             + page_bytes
             + cells * cell_bytes.memory
@@ -112,7 +124,7 @@ impl Aggregates {
         let pages = 1 + spare_bytes / (PAGE_CELLS * self.cell_bytes(decoder).memory);
         let fits = self.memory_bytes(decoder, cells.count) <= room_bytes;
         for range in cells.slabs(if fits { cells.count.max(1) } else { pages * PAGE_CELLS }) {
-            let mut slab = Accumulators::new(self, decoder, range);
+            let mut slab = Accumulators::new(self, decoder, cells, range);
             checked.pass(|blocks| {
                 blocks.iter().try_for_each(|block| slab.add_block(decoder, cells, block))
             })?;

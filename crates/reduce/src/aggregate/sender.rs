@@ -63,7 +63,9 @@ impl PartialAggregate {
     ) -> Self {
         let held = match max_packed_bytes {
             Some(max_bytes) => Held::Packed { pages: Vec::new(), max_bytes },
-            None => Held::Unpacked(Accumulators::new(&aggregates, &decoder, 0..cells.count)),
+            None => {
+                Held::Unpacked(Accumulators::new(&aggregates, &decoder, &cells, 0..cells.count))
+            }
         };
         let (numbers, coverage) = Default::default();
         Self { aggregates, decoder, cells, held, numbers, coverage, valid: 0, flushed_hashes: 0 }
@@ -91,7 +93,7 @@ impl PartialAggregate {
             }
         };
         let touched = whole_pages(cells.touched_by(chunks.iter().map(|chunk| chunk.region)), cells);
-        let mut accumulators = Accumulators::new(aggregates, decoder, touched.clone());
+        let mut accumulators = Accumulators::new(aggregates, decoder, cells, touched.clone());
         add_to(&mut accumulators);
         self.valid += accumulators.valid();
         let mut merged = accumulators.merged_with(pages);

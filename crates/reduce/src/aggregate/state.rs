@@ -48,6 +48,8 @@ pub(crate) struct Accumulators {
     pub(super) each: Vec<Box<dyn Accumulator>>,
     /// How many variables the reductions take.
     pub(super) inputs: usize,
+    /// The cells in a layer, if the second input has the number of each element's layer.
+    per_layer: Option<usize>,
 }
 
 impl Accumulators {
@@ -61,11 +63,13 @@ impl Accumulators {
     pub(super) fn new(
         aggregates: &Aggregates,
         decoder: &ValueDecoder,
+        cells: &Cells,
         range: Range<usize>,
     ) -> Self {
         assert!(aggregates.inputs() <= 2, "a reduction takes one variable or two");
         let each = aggregates.accumulators(decoder, range.len());
-        Accumulators { counts: zeros(range.len()), range, each, inputs: aggregates.inputs() }
+        let (inputs, per_layer) = (aggregates.inputs(), aggregates.groups.map(|_| cells.per_layer));
+        Accumulators { counts: zeros(range.len()), range, each, inputs, per_layer }
     }
 
     /// The first of these cells in their tile.
@@ -90,6 +94,10 @@ impl Accumulators {
         for (stored, buffer) in stored.iter().zip(&mut *buffers) {
             decoder.values(stored, &mut buffer.rounded[..len]);
         }
+        if let (Some(per_layer), [values, layers]) = (self.per_layer, &mut *buffers) {
+            let (values, layers) = (&mut values.rounded[..len], &layers.rounded[..len]);
+            return self.scatter(decoder.isa, (cell, direction), values, (layers, per_layer));
+        }
         if let [first, second] = buffers {
             vectorised!(decoder.isa, |_simd| {
                 for (x, y) in first.rounded[..len].iter_mut().zip(&mut second.rounded) {
@@ -102,12 +110,68 @@ impl Accumulators {
         for (stored, DecodeBuffer { rounded, residues }) in stored.iter().zip(buffers) {
             let rounded = &rounded[..len];
             let residues = decoder.residues(stored, rounded, &mut residues[..len]);
-            inputs.push(Values { isa: decoder.isa, cell, direction, position, rounded, residues });
+            inputs.push(Values {
+                isa: decoder.isa,
+                cell,
+                direction,
+                position,
+                rounded,
+                residues,
+                scattered: &[],
+            });
         }
+        self.update(&inputs);
+    }
+
+    /// Adds each of `values` to its layer, unless its cell there is not among these. `first` is the
+    /// tile's cell of the first value in layer 0. It overwrites the values.
+    fn scatter(
+        &mut self,
+        isa: InstructionSet,
+        (first, direction): (usize, Direction),
+        values: &mut [f64],
+        (layers, per_layer): (&[f64], usize),
+    ) {
+        let (start, count) = (self.range.start, self.range.len());
+        let cell_of = |index: usize| {
+            let in_layer = direction.advance(first, index).wrapping_sub(start);
+            in_layer.wrapping_add(layers[index] as u32 as usize * per_layer)
+        };
+        let run = Values {
+            isa,
+            cell: cell_of(0),
+            direction,
+            position: 0,
+            rounded: &[],
+            residues: &[],
+            scattered: &[],
+        };
+        // Within a region, or a map of a composite, the whole run has one layer and stays a run.
+        let has_one_layer = layers.iter().all(|layer| layer.eq(&layers[0]));
+        if has_one_layer && run.cell < count && cell_of(values.len() - 1) < count {
+            return self.update(&[Values { rounded: values, ..run }]);
+        }
+        let (mut cells, mut len) = ([0; RUN], 0);
+        for index in 0..values.len() {
+            let (cell, value) = (cell_of(index), values[index]);
+            (cells[len], values[len]) = (cell, value);
+            len += usize::from((cell < count) & !value.is_nan() & !layers[index].is_nan());
+        }
+        if len > 0 {
+            self.update(&[Values {
+                cell: 0,
+                rounded: &values[..len],
+                scattered: &cells[..len],
+                ..run
+            }]);
+        }
+    }
+
+    fn update(&mut self, inputs: &[Values]) {
         inputs[0].fold_into(&mut self.counts, |count, value| {
             count.wrapping_add(u64::from(!value.is_nan()))
         });
-        self.each.iter_mut().for_each(|accumulator| accumulator.update(&inputs));
+        self.each.iter_mut().for_each(|accumulator| accumulator.update(inputs));
     }
 
     /// Adds what a block of values or of partial aggregates holds for these cells.
@@ -122,7 +186,9 @@ impl Accumulators {
             BlockBody::Plain { pieces, elements } => {
                 let mut buffers = SmallVec::<[_; 1]>::from_elem(DecodeBuffer::ZERO, self.inputs);
                 let input_bytes = elements.len() / self.inputs;
-                pieces.for_each_span(cells, &self.range.clone(), |span| {
+                // An element of any place may belong to a layer of these cells.
+                let places = self.per_layer.map_or(self.range.clone(), |per_layer| 0..per_layer);
+                pieces.for_each_span(cells, &places, |span| {
                     let of_input = |input| {
                         &elements[input * input_bytes + span.start * width..][..span.len * width]
                     };
@@ -232,7 +298,7 @@ impl Accumulators {
         for (counts, first) in self.counts.chunks(RUN).zip(self.range.clone().step_by(RUN)) {
             let (floats, has_empty_cells) = (&mut floats[..counts.len()], counts.contains(&0));
             let mut in_use = 0;
-            for (array, reduction) in &aggregates.0 {
+            for (array, reduction) in &aggregates.each {
                 let shared =
                     self.each[..in_use].iter().find(|earlier| earlier.also_serves(reduction));
                 let accumulator = shared.unwrap_or_else(|| &self.each[in_use]);

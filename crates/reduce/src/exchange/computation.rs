@@ -71,7 +71,7 @@ impl<'a> Computation<'a> {
             return Arc::new(Gather::new(self.decoder(false), outputs));
         }
         let (mut groups, aggregates) = self.split(options);
-        let has_aggregates = !aggregates.0.is_empty();
+        let has_aggregates = !aggregates.each.is_empty();
         let aggregation = |at_readers| {
             let (decoder, memory_ppm) = (self.decoder(false), options.partial_memory_ppm);
             PartialAggregation::new(aggregates, decoder, outputs.clone(), at_readers, memory_ppm)
@@ -128,7 +128,7 @@ impl<'a> Computation<'a> {
                 }
             });
         }
-        (groups, Aggregates(accumulated))
+        (groups, Aggregates { each: accumulated, groups: self.reductions[0].groups() })
     }
 
     /// With `descending`, greater keys stand for smaller values.

@@ -18,7 +18,7 @@ impl Outputs {
     /// Writes the fill values, if the result chunks reach beyond the tile's cells.
     pub fn fill_padding(&self, cells: &Cells, out: &mut [&mut [u8]]) {
         assert_eq!(out.len(), self.arrays.len(), "there is one chunk for each output array");
-        if cells.count < cells.chunk_len {
+        if cells.per_layer < cells.chunk_len {
             for (chunk, array) in out.iter_mut().zip(&self.arrays) {
                 fill(chunk, array.dtype.bytes(), array.fill);
             }

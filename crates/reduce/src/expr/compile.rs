@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::RangeInclusive};
 use gridshift_grid::{Dtype, Encoding, InvalidRequest};
 
 use super::{
-    Check, Expr, Node,
+    Bins, Check, Expr, Node,
     functions::{Function, Kernel, ROUND_LIKE, ROUND_TO_F16, ROUND_TO_F32, Rule},
     missing_input, single_precision,
     types::Type,
@@ -20,6 +20,8 @@ pub(super) enum Instruction {
     Constant(f64),
     /// A kernel of these registers.
     Apply(Kernel, [usize; 3]),
+    /// The bin of each value in this register.
+    FindBins(usize, Bins),
     /// A copy of a register, which must hold integers in `range`. NumPy would wrap around where one
     /// does not, and `float64` would round.
     CheckIntegers {
@@ -68,6 +70,15 @@ impl<'a> Compiler<'a> {
                 let (numpy_type, constant) = Type::parse_constant(text)?;
                 let is_rounded = constant.is_nan() || f64::from(constant as f32).eq(&constant);
                 self.push(Instruction::Constant(constant), numpy_type, is_rounded)
+            }
+            Node::Bin(argument, bins) => {
+                let value = self.node(*argument)?;
+                let register = self.round(value, value.numpy_type).register;
+                self.push(
+                    Instruction::FindBins(register, bins.clone()),
+                    Type::Number(Dtype::F32),
+                    true,
+                )
             }
             Node::Call(name, arguments) => self.call(Function::find(name)?, arguments)?,
         };

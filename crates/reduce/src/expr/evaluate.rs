@@ -114,6 +114,7 @@ impl Evaluator {
                     Instruction::Apply(kernel, arguments) => {
                         kernel(self.isa, arguments.map(|register| &earlier[register].0[..]), out);
                     }
+                    Instruction::FindBins(register, bins) => bins.find(&earlier[*register].0, out),
                     Instruction::Check(check, arguments) => {
                         let [first, second] = arguments.map(|at| &earlier[at].0[..len]);
                         if check.fails(self.isa, first, second) {

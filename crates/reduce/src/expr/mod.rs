@@ -8,6 +8,7 @@
 //! operands and its result are rounded to the type in which NumPy would compute it. So a value is the
 //! same whether it is compared, reduced or stored, and `x > 273.15` has xarray's answer (journal 262).
 
+mod bins;
 mod checks;
 mod compile;
 mod constants;
@@ -23,13 +24,14 @@ use std::fmt;
 use gridshift_grid::{Encoding, InvalidRequest};
 use serde::{Deserialize, Serialize};
 
+use self::{
+    bins::Bins,
+    functions::{Function, Rule},
+    types::Type,
+};
 pub use self::{
     checks::Check,
     evaluate::{Evaluator, Registers, Store},
-};
-use self::{
-    functions::{Function, Rule},
-    types::Type,
 };
 
 /// The most nodes in one expression. It bounds the evaluator's memory, and the size of a task.
@@ -61,6 +63,8 @@ enum Node {
     Constant(String),
     /// A function's name, and the indices of the nodes that are its arguments.
     Call(String, Vec<usize>),
+    /// The number of the bin that the node with this index lies in, as `float32`. NaN if there is none.
+    Bin(usize, Bins),
 }
 
 impl Expr {
@@ -102,6 +106,11 @@ impl Expr {
                     [Self::input(*index), input.clone()]
                 }
                 Node::Constant(text) => [Self::constant(text)?, Self::constant(text)?],
+                Node::Bin(argument, bins) => {
+                    let bin = Self(vec![Node::Input(0), Node::Bin(0, bins.clone())]);
+                    let bin = bin.substitute(&forms[*argument][1..])?;
+                    [bin.clone(), bin]
+                }
                 Node::Call(name, arguments) => {
                     let call = |is_compared: bool| {
                         let form = |&used: &usize| forms[used][usize::from(is_compared)].clone();
@@ -127,6 +136,9 @@ impl Expr {
             moved.push(match node {
                 Node::Input(index) => input(nodes, *index)?,
                 Node::Constant(_) => intern(nodes, node.clone()),
+                Node::Bin(argument, bins) => {
+                    intern(nodes, Node::Bin(moved[*argument], bins.clone()))
+                }
                 Node::Call(name, arguments) => {
                     let arguments = arguments.iter().map(|&argument| moved[argument]).collect();
                     intern(nodes, Node::Call(name.clone(), arguments))
@@ -191,6 +203,11 @@ impl Expr {
         match &self.0[index] {
             Node::Input(input) => write!(f, "${input}"),
             Node::Constant(text) => f.write_str(text),
+            Node::Bin(argument, bins) => {
+                f.write_str("bin(")?;
+                self.show(*argument, shown, f)?;
+                write!(f, " among {})", bins.count())
+            }
             Node::Call(name, _) if std::mem::replace(&mut shown[index], true) => {
                 write!(f, "{name}(...)")
             }
@@ -234,7 +251,10 @@ impl TryFrom<Vec<Node>> for Expr {
         check_len(&nodes)?;
         for (index, node) in nodes.iter().enumerate() {
             match node {
-                Node::Input(_) => {}
+                Node::Bin(argument, _) if *argument >= index => {
+                    return Err(InvalidRequest::Plan("`bin` takes an earlier node".into()));
+                }
+                Node::Input(_) | Node::Bin(..) => {}
                 Node::Constant(text) => _ = Type::parse_constant(text)?,
                 Node::Call(name, arguments) => {
                     let arity = Function::find(name)?.arity;

@@ -71,6 +71,8 @@ pub(crate) struct Cells {
     axes: SmallVec<[CellAxis; 4]>,
     /// The number of cells.
     pub count: usize,
+    /// The number of cells in one [layer](Self::in_layers).
+    pub per_layer: usize,
     /// Elements in the result chunk, with its padding.
     pub chunk_len: usize,
     /// Whether some cells reduce no element at all.
@@ -126,7 +128,8 @@ impl Cells {
         let axes = tile.region.0.iter().zip(&tile.groups).map(describe).collect();
         let has_empty_groups = tile.groups.iter().flatten().any(|lengths| lengths.contains(&0));
         let block_len = short_block_len(tile);
-        let mut cells = Cells { axes, count: 1, chunk_len: 1, has_empty_groups, block_len };
+        let mut cells =
+            Cells { axes, count: 1, per_layer: 1, chunk_len: 1, has_empty_groups, block_len };
         if let Some((axis, keys)) = &tile.keys {
             cells.axes[*axis].keys = Some(Arc::clone(keys));
         }
@@ -142,7 +145,18 @@ impl Cells {
                 cells.count *= axis.cells();
             }
         }
-        cells
+        Cells { per_layer: cells.count, ..cells }
+    }
+
+    /// The same tile with so many `layers` of cells, one after another. The place of an element gives
+    /// its cell in the first layer, and the number of its group says how many layers further it goes.
+    pub fn in_layers(self, layers: usize) -> Self {
+        Cells { count: self.per_layer * layers, ..self }
+    }
+
+    /// The number of its [layers](Self::in_layers).
+    pub fn layers(&self) -> usize {
+        self.count / self.per_layer.max(1)
     }
 
     /// The number of input elements in the tile.
@@ -182,7 +196,9 @@ impl Cells {
 
     /// Where a cell lies in the result chunk.
     pub fn chunk_index(&self, cell: usize) -> usize {
-        self.axes.iter().map(|axis| place(axis, cell) * axis.chunk_stride).sum()
+        let layer = if cell < self.per_layer { 0 } else { cell / self.per_layer };
+        let places = self.axes.iter().map(|axis| place(axis, cell) * axis.chunk_stride);
+        layer * self.chunk_len + places.sum::<usize>()
     }
 
     /// Some cells from `cell` on that lie side by side in the result chunk.
@@ -216,6 +232,9 @@ impl Cells {
 
     /// A range of cells that has all those to which the input `chunks` contribute.
     pub fn touched_by<'a>(&self, chunks: impl Iterator<Item = &'a Region>) -> Range<usize> {
+        if self.layers() > 1 {
+            return 0..self.count;
+        }
         let (mut start, mut end) = (self.count, 0);
         let pieces = chunks.map(|chunk| self.clip(chunk).collect::<TileBox>());
         for piece in pieces.filter(|piece| !piece.iter().any(Range::is_empty)) {

@@ -39,7 +39,7 @@ impl OutputArray {
         // The sum of a source's own booleans is `float64`, like that of its integers.
         let is_stored_mask = encoding.dtype == Dtype::I8 && encoding.missing.is_empty();
         let dtype = match reduction.spec().result {
-            ResultType::ValidCount => return Self::COUNT,
+            ResultType::ValidCount => return Self::count_beside(reduction),
             ResultType::Float if is_sum && encoding.is_boolean && !is_stored_mask => Dtype::I64,
             ResultType::Float | ResultType::SquaredFloat | ResultType::Dimensionless => Dtype::F64,
             ResultType::Integer => Dtype::I64,
@@ -72,6 +72,11 @@ impl OutputArray {
             _ => Some(dtype),
         };
         OutputArray { suffix: reduction.name(), dtype, layers, fill, numpy_type }
+    }
+
+    /// The count that goes with `reduction`. It has a layer for each of any groups.
+    fn count_beside(reduction: &Reduction) -> Self {
+        Self { layers: reduction.groups().unwrap_or(1), ..Self::COUNT }
     }
 
     /// The array that holds elements of this `encoding` as they are.
@@ -112,5 +117,6 @@ pub fn output_arrays(reductions: &[Reduction], encoding: &Encoding) -> Vec<Outpu
         return vec![OutputArray::holding(encoding)];
     }
     let others = reductions.iter().filter(|own| own.spec().result != ResultType::ValidCount);
-    others.map(|own| OutputArray::of(own, encoding)).chain([OutputArray::COUNT]).collect()
+    let count = OutputArray::count_beside(&reductions[0]);
+    others.map(|own| OutputArray::of(own, encoding)).chain([count]).collect()
 }

@@ -121,7 +121,7 @@ impl<'a, 'b> ResultWriter<'a, 'b> {
             };
             if u64::from_ne_bytes(*self.slot(counts, 0, cell)) < needed {
                 for array in 0..counts {
-                    for layer in 0..self.arrays[array].layers as usize {
+                    for layer in 0..self.arrays[array].layers as usize / self.cells.layers() {
                         self.set(array, layer, cell, f64::NAN);
                     }
                 }

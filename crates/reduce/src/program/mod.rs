@@ -93,7 +93,7 @@ impl Program {
     pub fn arguments(&self) -> usize {
         let reductions = self.branches.iter().flat_map(|branch| &branch.reductions);
         let of_function = self.function.iter().map(TileFunction::shuffled_arrays);
-        reductions.map(|reduction| reduction.spec().inputs).chain(of_function).max().unwrap_or(1)
+        reductions.map(Reduction::inputs).chain(of_function).max().unwrap_or(1)
     }
 
     /// How much of some work is done, if so much has been `read`, and so much `finished` at the owners.

@@ -42,6 +42,8 @@ pub struct Reduction {
     longest_group: u64,
     /// For such a reduction, the positions before which time steps are missing, ascending.
     gaps: Arc<[u64]>,
+    /// How many groups each cell has, if a further input has the number of each element's group.
+    groups: Option<u64>,
 }
 
 impl Reduction {
@@ -94,6 +96,7 @@ impl Reduction {
             labels: None,
             longest_group: 0,
             gaps: Arc::default(),
+            groups: None,
         })
     }
 
@@ -180,6 +183,9 @@ impl Reduction {
 
     /// The number of values that its result has for each cell.
     pub fn layers(&self) -> u64 {
+        if let Some(groups) = self.groups {
+            return groups;
+        }
         if self.spec.has_terms() {
             return self.get("terms");
         }
@@ -225,6 +231,32 @@ impl Reduction {
         Reduction { gaps: gaps.into(), ..self }
     }
 
+    /// The reduction of each of so many `groups` in a cell. It takes a second input, which has the
+    /// number of each element's group, and its result has a layer for each. `None` if it needs
+    /// more than an accumulator of one variable's values.
+    pub fn for_each_group(self, groups: u64) -> Option<Self> {
+        let spec = self.spec;
+        let is_plain = spec.inputs == 1 && !spec.uses_position && !spec.has_terms();
+        (is_plain && !spec.is_order_statistic() && groups > 0)
+            .then_some(Reduction { groups: Some(groups), ..self })
+    }
+
+    /// The number that it was given by [`Self::for_each_group`].
+    pub fn groups(&self) -> Option<u64> {
+        self.groups
+    }
+
+    /// The count of the valid values in the same cells and groups.
+    #[must_use]
+    pub fn counting(&self) -> Self {
+        Reduction { groups: self.groups, ..Self::of("count") }
+    }
+
+    /// How many arrays it reads: its variables, and the numbers of any groups.
+    pub fn inputs(&self) -> usize {
+        self.spec.inputs + usize::from(self.groups.is_some())
+    }
+
     /// The positions that it was [bound to](Self::with_gaps).
     pub fn gaps(&self) -> &Arc<[u64]> {
         &self.gaps
@@ -252,6 +284,7 @@ impl PartialEq for Reduction {
     fn eq(&self, other: &Self) -> bool {
         (self.name(), &self.values, &self.labels) == (other.name(), &other.values, &other.labels)
             && (self.longest_group, &self.gaps) == (other.longest_group, &other.gaps)
+            && self.groups == other.groups
     }
 }
 
@@ -298,20 +331,25 @@ impl FromStr for Reduction {
 }
 
 /// A reduction is stored as its text and its labels, so a new one changes no message's shape. Any
-/// longest group, and then each gap, follow the text after an `@`.
+/// longest group, and then each gap, follow the text after an `@`. Any number of groups comes
+/// last, after a `#`.
 impl Serialize for Reduction {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let bound = [&self.longest_group].into_iter().filter(|len| **len > 0).chain(&*self.gaps);
         let parts: Vec<_> =
             [self.to_string()].into_iter().chain(bound.map(u64::to_string)).collect();
-        (parts.join("@"), &self.labels).serialize(serializer)
+        let groups = self.groups.map(|groups| format!("#{groups}")).unwrap_or_default();
+        (parts.join("@") + &groups, &self.labels).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Reduction {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let (text, labels): (String, _) = Deserialize::deserialize(deserializer)?;
-        let (text, bound) = text.split_once('@').unwrap_or((&text, "0"));
+        let (text, groups) =
+            text.split_once('#').map_or((&*text, None), |(text, groups)| (text, Some(groups)));
+        let groups = groups.map(str::parse).transpose().map_err(D::Error::custom)?;
+        let (text, bound) = text.split_once('@').unwrap_or((text, "0"));
         let mut numbers = bound.split('@').map(|number| number.parse().map_err(D::Error::custom));
         let longest_group = numbers.next().unwrap_or(Ok(0))?;
         let gaps = numbers.collect::<Result<_, _>>()?;
@@ -321,12 +359,13 @@ impl<'de> Deserialize<'de> for Reduction {
             }
             _ => text.parse(),
         };
-        Ok(Reduction {
-            labels,
-            longest_group,
-            gaps,
-            ..parsed.map_err(InvalidRequest::without_flag).map_err(D::Error::custom)?
-        })
+        let mut parsed = parsed.map_err(InvalidRequest::without_flag).map_err(D::Error::custom)?;
+        if let Some(groups) = groups {
+            parsed = parsed
+                .for_each_group(groups)
+                .ok_or_else(|| D::Error::custom("it takes no groups"))?;
+        }
+        Ok(Reduction { labels, longest_group, gaps, ..parsed })
     }
 }
 
@@ -342,8 +381,9 @@ mod tests {
                 Reduction::new(reduction.name(), reduction.parameters()),
                 Ok(reduction.clone())
             );
+            let bound = reduction.clone().with_longest_group(9).with_gaps(vec![2, 5]);
             for reduction in
-                [reduction.clone().with_longest_group(9).with_gaps(vec![2, 5]), reduction]
+                reduction.clone().for_each_group(7).into_iter().chain([bound, reduction])
             {
                 let bytes = postcard::to_stdvec(&reduction).unwrap();
                 assert_eq!(postcard::from_bytes(&bytes), Ok(reduction));

@@ -85,7 +85,11 @@ pub(super) async fn objects(
             };
             let mut attributes = as_stored(result, array, attributes)?;
             attributes::add_coordinates(&mut attributes, result.auxiliary());
-            let attributes = attributes::without_coordinates(&attributes, is_other);
+            let mut attributes = attributes::without_coordinates(&attributes, is_other);
+            attributes::add_coordinates(
+                &mut attributes,
+                computed_coordinates(plan, result, &arrays),
+            );
             hierarchy.add_array(&group, &array.name, array.metadata(attributes))?;
         }
         hierarchy.add_group(&group, group_attributes(&inherited, &data_names, coordinates));
@@ -99,6 +103,24 @@ pub(super) async fn objects(
     hierarchy.check_dimensions()?;
     hierarchy.check_has(storage.encoding.keys())?;
     Ok(hierarchy.into_objects(storage)?)
+}
+
+/// The `arrays` of its group that are coordinates of `result`. The plan names those in an added
+/// attribute `coordinates`, and the job writes them like any other array (journal 4481).
+fn computed_coordinates<'a>(
+    plan: &PhysicalPlan,
+    result: &ResultArray,
+    arrays: &'a [GroupMember],
+) -> Vec<&'a str> {
+    let named = plan.storage().added_attributes.get("coordinates");
+    let is_named = |array: &ResultArray| {
+        named.is_some_and(|names| names.split_whitespace().any(|name| name == array.name))
+    };
+    let fits = |array: &ResultArray| {
+        array.dims.iter().all(|(dim, _)| result.dims.iter().any(|(own, _)| own == dim))
+    };
+    let others = arrays.iter().map(|(other, _)| &**other).filter(|_| !is_named(result));
+    others.filter(|other| is_named(other) && fits(other)).map(|other| other.name.as_str()).collect()
 }
 
 /// The `attributes` of `result`, with those that say how its `array` is packed.

@@ -19,11 +19,7 @@ mod quotients;
 use self::kulisch::{DigitRange, KulischAccumulators};
 pub(crate) use self::{exact_sum::ExactSum, narrow::NarrowSum};
 use super::{CellBytes, Values, zeros};
-use crate::{
-    layout::cells::Direction,
-    simd::{InstructionSet, vectorised},
-    values::decode::ValueRange,
-};
+use crate::{layout::cells::Direction, simd::vectorised, values::decode::ValueRange};
 
 /// Terms are added in groups of at most 2 to this power.
 const GROUP_BITS: u64 = 7;
@@ -75,8 +71,7 @@ impl Superaccumulators {
                     for (term, &value) in terms.iter_mut().zip(group) {
                         *term = if value.is_nan() { 0.0 } else { value };
                     }
-                    let cell = values.direction.advance(values.cell, index * GROUP_LEN);
-                    self.add_group(cell, values.direction, &mut terms[..group.len()]);
+                    self.add_group(values, index * GROUP_LEN, 0, &mut terms[..group.len()]);
                 }
             }
         });
@@ -101,27 +96,20 @@ impl Superaccumulators {
             for y_part in [y.rounded, y.residues] {
                 let groups = x_part.chunks(GROUP_LEN).zip(y_part.chunks(GROUP_LEN));
                 for (index, pair) in groups.enumerate() {
-                    let cell = x.direction.advance(x.cell, index * GROUP_LEN);
-                    self.add_group_of_products(x.isa, cell, x.direction, pair);
+                    self.add_group_of_products(x, index * GROUP_LEN, pair);
                 }
             }
         }
     }
 
     /// Adds each rounded product and its rounding error, which a fused multiply-add gives exactly.
-    fn add_group_of_products(
-        &mut self,
-        isa: InstructionSet,
-        cell: usize,
-        direction: Direction,
-        (xs, ys): (&[f64], &[f64]),
-    ) {
+    fn add_group_of_products(&mut self, run: &Values, first: usize, (xs, ys): (&[f64], &[f64])) {
         let pairs = || xs.iter().copied().zip(ys.iter().copied());
         let is_extreme = |(x, y): (f64, f64)| {
             x.is_finite() & y.is_finite() & !(can_multiply(x) & can_multiply(y))
         };
         let (mut products, mut errors) = ([0.0; GROUP_LEN], [0.0; GROUP_LEN]);
-        let has_extremes = vectorised!(isa, |_simd| {
+        let has_extremes = vectorised!(run.isa, |_simd| {
             let (mut has_errors, mut has_extremes) = (false, false);
             for ((product, error), (x, y)) in products.iter_mut().zip(&mut errors).zip(pairs()) {
                 let is_usual = can_multiply(x) & can_multiply(y);
@@ -130,28 +118,47 @@ impl Superaccumulators {
                 has_errors |= *error != 0.0;
                 has_extremes |= is_extreme((x, y));
             }
-            self.add_group(cell, direction, &mut products[..xs.len()]);
+            self.add_group(run, first, 0, &mut products[..xs.len()]);
             // Products of values that were stored as `f32` are exact.
-            match direction {
-                _ if !has_errors => {}
-                Direction::Across => self.add_from_level(1, cell, &mut errors[..xs.len()]),
-                Direction::Along => self.add_along(cell, &mut errors[..xs.len()]),
+            if has_errors {
+                self.add_group(run, first, 1, &mut errors[..xs.len()]);
             }
             has_extremes
         });
         if has_extremes {
             for (index, (x, y)) in pairs().enumerate().filter(|(_, pair)| is_extreme(*pair)) {
-                self.overflow.add_product(direction.advance(cell, index), x, y);
+                self.overflow.add_product(run.cell_of(first + index), x, y);
             }
         }
     }
 
-    /// Adds at most [`GROUP_LEN`] terms, none of them NaN. It overwrites them.
+    /// Adds at most [`GROUP_LEN`] terms, none of them NaN, to the cells of `run` from its value `first` on.
+    /// It overwrites them. They may skip the levels before `first_level`, which are in use.
     #[inline(always)]
-    fn add_group(&mut self, cell: usize, direction: Direction, terms: &mut [f64]) {
-        match direction {
-            Direction::Across => self.add_across(cell, terms),
-            Direction::Along => self.add_along(cell, terms),
+    fn add_group(&mut self, run: &Values, first: usize, first_level: usize, terms: &mut [f64]) {
+        match run.direction {
+            _ if !run.scattered.is_empty() => {
+                self.add_scattered(first_level, &run.scattered[first..], terms);
+            }
+            Direction::Across => self.add_from_level(first_level, run.cell + first, terms),
+            Direction::Along => self.add_along(run.cell, terms),
+        }
+    }
+
+    /// Like [`Self::add_from_level`], for terms that each go to one of `cells`.
+    fn add_scattered(&mut self, first_level: usize, cells: &[usize], terms: &mut [f64]) {
+        for level in first_level..self.max_levels {
+            let (sums, mut is_exact) = (self.level_mut(level), true);
+            for (&cell, term) in cells.iter().zip(&mut *terms) {
+                (sums[cell], *term) = two_sum(sums[cell], *term);
+                is_exact &= *term == 0.0;
+            }
+            if is_exact {
+                return;
+            }
+        }
+        for (&cell, &term) in cells.iter().zip(&*terms).filter(|(_, term)| **term != 0.0) {
+            self.overflow.add(cell, term);
         }
     }
 

@@ -134,6 +134,7 @@ fn sums(rolling: Rolling, table: &mut [f64], width: usize, range: ValueRange) ->
                 }
                 let direction = Direction::Across;
                 sums.add(&Values {
+                    scattered: &[],
                     isa,
                     cell: 0,
                     direction,

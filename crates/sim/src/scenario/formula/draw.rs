@@ -47,7 +47,7 @@ impl Formula {
         }
     }
 
-    /// A climatology of hours or of days, or what follows from its anomalies.
+    /// A climatology of hours or of days, what follows from its anomalies, or groups by value.
     pub fn draw_grouped(rng: &mut impl Rng, hours: u64) -> Self {
         use DateComponent::{Day, Hour, Month};
         let (steps, key) = pick(rng, [(Steps::Hourly, Hour), (Steps::By(Period::Day), Day)]);
@@ -65,6 +65,9 @@ impl Formula {
                 Some(Period::Month),
                 Self::Anomaly(climatology, operand).into(),
             ),
+            3 if ["max", "sum"].contains(&climatology.name) => {
+                Self::Binned(climatology.name, operand)
+            }
             _ => Self::Grouped(climatology, operand),
         }
     }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use gridshift_grid::{DateComponent, Period};
 
 use super::{
-    Climatology, Formula,
+    BINS, Climatology, Formula,
     concatenations::Concatenation,
     neighbourhoods::Neighbourhood,
     precision::{self, NumpyType, reduce},
@@ -77,6 +77,7 @@ impl Formula {
             Self::Steps(_, operand) | Self::Taken(_, operand) => operand.numpy_type(),
             Self::OverTime(name, _, operand)
             | Self::OverSpace(name, operand)
+            | Self::Binned(name, operand)
             | Self::Coarsened(Coarsening { name, .. }, operand)
             | Self::Rolled(Rolling { name, .. }, operand)
             | Self::Near(Neighbourhood { name, .. }, operand)
@@ -144,6 +145,7 @@ impl Formula {
                 let groups = climatology.evaluate(&operand.evaluate(input));
                 Values { hours: None, rows: groups.into_values().collect() }
             }
+            Self::Binned(name, operand) => binned(name, &operand.evaluate(input).rows),
             Self::Anomaly(climatology, operand) => {
                 let mut values = operand.evaluate(input);
                 let groups = climatology.evaluate(&values);
@@ -200,6 +202,16 @@ impl Formula {
             }
         }
     }
+}
+
+/// The values of a [`Formula::Binned`] whose operand has these `rows`.
+fn binned(name: &str, rows: &[Vec<f64>]) -> Values {
+    let of_cell = |bin: u8, cell: usize| {
+        let is_in_bin = |value: &f64| value.floor().rem_euclid(BINS.into()).eq(&f64::from(bin));
+        reduce(name, rows.iter().map(|row| row[cell]).filter(is_in_bin))
+    };
+    let of_bin = |bin| (0..rows[0].len()).map(|cell| of_cell(bin, cell)).collect();
+    Values { hours: None, rows: (0..BINS - 1).map(of_bin).collect() }
 }
 
 /// The hour at which the period that holds `hour` starts.

@@ -61,7 +61,13 @@ pub enum Formula {
     Grouped(Climatology, Box<Self>),
     /// The operand, less its climatology.
     Anomaly(Climatology, Box<Self>),
+    /// `max` or `sum` over time, of the values whose whole part has each remainder by [`BINS`]. It has
+    /// a row for each remainder but the last, which is in no group.
+    Binned(&'static str, Box<Self>),
 }
+
+/// The divisor whose remainders are the key of [`Formula::Binned`].
+const BINS: u8 = 5;
 
 /// A reduction over time, in groups of a key.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -93,6 +99,7 @@ impl Formula {
             | Self::Weighted(_, operand)
             | Self::Paired(_, operand)
             | Self::Grouped(_, operand)
+            | Self::Binned(_, operand)
             | Self::Anomaly(_, operand) => operand.operands(),
         }
     }
@@ -137,6 +144,13 @@ impl Formula {
             Self::Grouped(Climatology { name, key, window }, operand) => {
                 let grouping = json!({"keys": [key], "window": window});
                 json!({"op": "aggregate", "inputs": [add(operand)], "grouping": grouping, "functions": call(name)})
+            }
+            Self::Binned(name, operand) => {
+                let values = add(operand);
+                let expr = json!([{"input": 0}, {"call": ["floor", [0]]}, {"constant": BINS.to_string()}, {"call": ["remainder", [1, 2]]}]);
+                operators.push(json!({"op": "map", "inputs": [values], "expr": expr}));
+                let numbered = json!({"dim": "bin", "size": BINS - 1});
+                json!({"op": "aggregate", "inputs": [values, operators.len() - 1], "over": ["time"], "numbered": numbered, "functions": call(name)})
             }
             Self::Anomaly(climatology, operand) => {
                 let (groups, each) =

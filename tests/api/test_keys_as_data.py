@@ -1,0 +1,192 @@
+"""Groups whose key is data: a lazy array, or a large one. Coordinates that are lazy or large."""
+
+import json
+import math
+
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+from xarray.groupers import BinGrouper, UniqueGrouper
+
+import gridshift
+from gridshift.api import keyed, operands
+from support.data.both import Both
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+
+@pytest.fixture(scope="module")
+def both(tmp_path_factory, cluster):
+    random, dims, shape = np.random.default_rng(3), ("time", "lat", "lon"), (40, 7, 9)
+    x = np.where(random.random(shape) < 0.2, np.nan, random.normal(280, 5, shape))
+    wet = np.where(random.random(shape) < 0.1, np.nan, random.integers(0, 80, shape))
+    variables = {
+        "x": (dims, x.astype("f4"), {"units": "K"}, {"chunks": (11, 4, 9)}),
+        "wet": (dims, wet, {"units": "mm"}, {"chunks": (11, 7, 3)}),
+        "wild": (dims, random.normal(size=shape) * 10.0 ** random.integers(-60, 60, shape)),
+        "phase": ("time", random.choice([1, 2, 5], 40)),
+        "zone": (dims[1:], random.choice([3, 4, 9, np.nan], shape[1:])),
+    }
+    labels = {"time": pd.date_range("2019-12-11", periods=40), "lon": np.arange(9) * 40.0}
+    archive = xr.Dataset(variables, labels | {"lat": [-80.0, -50, -5, 0, 10, 45, 85]})
+    both = Both(tmp_path_factory.mktemp("keys"), cluster, ds=archive)
+    for names in (both.eager, both.lazy):
+        names |= {"Bins": BinGrouper, "Unique": UniqueGrouper, "known": archive, "pd": pd}
+    return both
+
+
+@pytest.fixture
+def all_is_large(monkeypatch):
+    monkeypatch.setattr(keyed, "MAX_LISTED_ELEMENTS", 0)
+    monkeypatch.setattr(operands, "MAX_PLANNED_ELEMENTS", 0)
+
+
+def assert_identical(both, code):
+    """Compares the order of dimensions, and all coordinates too. It runs a job, and in memory."""
+    with xr.set_options(use_flox=False):
+        theirs = eval(code, both.eager)
+    lazy = eval(code, both.lazy)
+    assert {*lazy.coords} == {*theirs.coords}
+    for ours in (both.compute(lazy), lazy.compute()):
+        xr.testing.assert_allclose(ours, theirs, rtol=1e-5, atol=1e-3)
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        *(
+            f"ds.x.groupby_bins(ds.wet, np.arange(0, 71, 10)).{call}"
+            for call in ("count()", "sum()", "mean()", "min()", "max()", "std()", "var(ddof=1)")
+        ),
+        "ds.x.groupby_bins(ds.wet, [-np.inf, 3, 4, 50, np.inf], right=False).count()",
+        "ds.x.groupby_bins(ds.wet, [0, 1, 79, 99, 200], include_lowest=True).mean()",
+        "ds.x.groupby_bins(ds.wet, pd.IntervalIndex.from_tuples([(40, 50), (0, 9)])).max()",
+        "ds.x.groupby_bins(ds.wet, 4, labels=[*'abcd']).mean()",
+        "ds.x.groupby_bins(ds.wet, [0, 1, 2, 80]).sum(min_count=30)",
+        "ds.x.groupby_bins(ds.wet, [0, 40, 80]).median()",
+        "ds.x.groupby_bins(ds.x.mean('lon') - 280, [-9, 0, 9]).mean().isel(x_bins=1, lon=[3, 1])",
+        "(ds.x > 280).groupby_bins(ds.wet, [0, 40, 80]).sum()",
+        "ds.x.groupby(ds.phase).mean()",
+        "ds.x.groupby(ds.phase).mean(skipna=False).sel(phase=2)",
+        "ds.x.groupby(ds.phase).max(...)",
+        "ds.x.groupby(ds.zone).mean().resample(time='MS').max()",
+        "ds.x.groupby((ds.wet > 30).rename('is_wet')).std()",
+        "ds.x.assign_coords(z=ds.zone).sel(lat=slice(-5, 50)).groupby('z').mean()",
+        "ds.x.assign_coords(p=ds.phase).groupby(p=Unique(labels=np.array([1, 2, 5]))).count()",
+        "ds.x.assign_coords(w=ds.wet, z=ds.zone).groupby(w=Bins([0, 40, 80]), z=Unique()).mean()",
+        "ds.x.assign_coords(w=ds.wet).groupby(w=Bins([0, 9, 80]), lat=Bins([-90, 0, 90])).count()",
+        "ds[['x', 'wet', 'phase']].groupby('phase').mean()",
+        "ds[['x', 'wet', 'zone']].groupby_bins('wet', [0, 40, 80]).mean()",
+        "ds[['x', 'phase', 'zone']].groupby('zone').max()",
+    ],
+)
+def test_groups_of_a_lazy_key_are_xarrays(both, code):
+    assert_identical(both, code)
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        "ds.x.groupby(known.zone).mean()",
+        "ds.x.groupby(known.zone.where((known.lat > -50) & (known.lon < 200))).sum()",
+        "ds.x.groupby_bins(known.wet, [-9, -1, 40, 80]).count()",
+        "ds.x.groupby_bins('lat', [-90, -30, -20, 30, 60]).sum()",
+        "(ds.x > 290).groupby(known.zone).any()",
+        "ds.x.assign_coords(z=known.zone).groupby(['time.month', 'z']).var()",
+        "ds.x.assign_coords(band=('lon', [2, 1, 2, 2, 1, 7, 7, 1, 1])).groupby('band').min()",
+        "ds.x.assign_coords(band=('lon', [2, 1, 2, 2, 1, 7, 7, 1, 1])).groupby('band').median()",
+    ],
+)
+def test_groups_of_a_large_key_are_xarrays(both, all_is_large, code):
+    assert_identical(both, code)
+
+
+def test_each_cell_has_a_histogram_in_which_a_count_of_0_is_nan(both):
+    code = "ds.x.groupby_bins(ds.wet, np.arange(0, 81, 4)).count('time')"
+    ds, edges = both.eager["ds"], xr.DataArray(np.arange(0, 80, 4), dims="wet_bins")
+    counts = ds.x.where((ds.wet > edges) & (ds.wet <= edges + 4)).count("time")
+    np.testing.assert_array_equal(both.ours(code), counts.where(counts > 0))
+
+
+def test_labels_keep_their_order_and_one_that_never_occurs_is_nan(both):
+    ours = both.ours("ds.groupby(phase=Unique(labels=np.array([5, 3, 1]))).mean().x")
+    theirs = both.eager["ds"].groupby("phase").mean().x.reindex(phase=[5, 3, 1])
+    xr.testing.assert_allclose(ours, theirs, rtol=1e-5)
+
+
+def test_sums_are_exact(both):
+
+    ds, ours = both.eager["ds"], both.ours("ds.wild.groupby(ds.wet).sum()")
+    exact = [math.fsum(ds.wild.values[ds.wet.values == label]) for label in ours.wet.values]
+    assert ours.values.tolist() == exact
+
+
+def test_the_work_does_not_grow_with_the_bins_and_the_key_is_not_computed(both, monkeypatch):
+    ds = both.lazy["ds"]
+    monkeypatch.setattr(gridshift.DataArray, "compute", None)
+    few, many = (ds.x.groupby_bins(ds.wet, np.linspace(0, 80, n)).mean().plan() for n in (3, 3000))
+    assert len(few.stages) == len(many.stages) == 1
+    assert few.bytes_read == many.bytes_read
+
+
+def test_the_counts_are_stored_beside_the_groups(both, cluster, tmp_path):
+    ds, known = both.lazy["ds"], both.eager["ds"]
+    lazy = ds.x.groupby_bins(ds.wet, [0, 40, 80], labels=[20, 60]).agg(["mean", "max"])
+    stored = lazy.to_zarr(tmp_path / "out.zarr", cluster=cluster.location)
+    groups = known.x.groupby_bins(known.wet, [0, 40, 80])
+    np.testing.assert_array_equal(stored.x_count, groups.count())
+    np.testing.assert_array_equal(stored.x_max, groups.max())
+    assert stored.x_mean.attrs["units"] == "K"
+
+
+@pytest.mark.parametrize("zone", ["known.zone", "ds.zone"])
+@pytest.mark.parametrize(
+    "step",
+    [
+        "x.mean('time')",
+        "x.mean('lat')",
+        "x.isel(lat=slice(2, 5), lon=[7, 1])",
+        "x.isel(lat=-1).sel(lon=slice(40, 170))",
+        "x.sel(lat=10, lon=80)",
+        "x.rename(lat='y', z='region').isel(y=[1, 0])",
+        "x.coarsen(lon=3).max()",
+        "(x - x.mean('time')).where(x.z > 3)",
+        "x.isel(lon=xr.DataArray([[1, 2], [8, 1]], dims=['a', 'b']))",
+        "x.shift(lon=1).resample(time='MS').max()",
+        "x.transpose().isel(lon=[2]).squeeze('lon')",
+        "x.drop_vars('z')",
+        "x.z",
+    ],
+)
+def test_a_large_or_lazy_coordinate_follows_its_array(both, all_is_large, zone, step):
+    both.run(f"x = ds.x.assign_coords(z={zone})")
+    assert_identical(both, step)
+
+
+def test_a_large_coordinate_is_sent_only_if_it_is_stored(both, all_is_large, cluster, tmp_path):
+    x = both.lazy["ds"].x.assign_coords(z=both.eager["ds"].zone.variable)
+    plan, _ = x.mean("lon")._split({})
+    assert "literal" not in {operator["op"] for operator in json.loads(plan)["operators"]}
+    x.max("time").to_zarr(tmp_path / "out.zarr", cluster=cluster.location)
+    stored = xr.open_zarr(tmp_path / "out.zarr")
+    np.testing.assert_array_equal(stored.x.z, both.eager["ds"].zone)
+
+
+@pytest.mark.parametrize(
+    ("code", "reason"),
+    [
+        ("ds.x.groupby(ds.wild).mean()", "distinct values"),
+        ("ds.x.groupby_bins(ds.wet, np.arange(20000)).mean()", "16384 groups"),
+        ("ds.groupby(wet=Bins(np.arange(2000)), x=Bins(np.arange(2000))).count()", "3996001"),
+        ("ds.groupby(phase=Unique(labels=np.array([1, 1]))).count()", "repeat"),
+        ("ds.x.groupby(known.zone[::-1]).mean()", "labels along 'lat'"),
+        ("ds.x.groupby(ds.zone[::-1]).mean().compute()", "lat"),
+        ("ds.x.groupby(ds.zone).mean('time')", "include one of"),
+        ("ds.x.groupby(ds.zone).median('lat')", "all of the key's dimensions"),
+        ("ds.x.groupby(ds.phase) - 1", "only be reduced"),
+    ],
+)
+def test_what_has_no_answer_is_refused(both, code, reason):
+    with pytest.raises(gridshift.RequestRefused, match=reason):
+        eval(code, both.lazy)
