@@ -1,6 +1,6 @@
 //! The variables of a source, and its dates.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, fmt::Display, str::FromStr};
 
 use gridshift_formats::{Attributes, Catalog, CatalogQuery, OWN_LABEL, has_unpacked_range};
 use gridshift_grid::{AxisChunks, Labels, Variable, index::product};
@@ -9,7 +9,7 @@ use gridshift_plan::{
     operator::{ExtraBytes, Irregularity},
 };
 use gridshift_storage::Location;
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::{Map, Value, json};
 
 use super::Reporter;
@@ -22,9 +22,16 @@ pub struct DescribeOptions {
     /// Whether to read no coordinates, and so give no dates.
     pub no_dates: bool,
     /// As for a scan.
+    #[serde(deserialize_with = "as_flag")]
     pub extra_bytes: ExtraBytes,
     /// As for a scan.
+    #[serde(deserialize_with = "as_flag")]
     pub time_overlaps: Irregularity,
+}
+
+/// Reads a keyword as the command line spells it.
+fn as_flag<'de, D: Deserializer<'de>, T: FromStr<Err: Display>>(from: D) -> Result<T, D::Error> {
+    String::deserialize(from)?.parse().map_err(serde::de::Error::custom)
 }
 
 /// What a source holds.
