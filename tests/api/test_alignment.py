@@ -123,7 +123,7 @@ def test_arrays_of_one_lineage_are_aligned_without_the_engine(both, monkeypatch)
         ("era.t.isel(lat=[0, 0]).reindex(lat=[30.1])", "cannot reindex"),
         ("era.land.stack(z=[...]) - era.land.sortby('lat').stack(z=[...])", "does not match"),
         ("era.t.pad(time=1)", "no dates"),
-        ("era.t.pad(lat=1, mode='mean')", "pad takes the modes"),
+        ("era.t.pad(lat=1, mode='mirror')", "mode 'mirror' is not supported"),
     ],
 )
 def test_doubtful_labels_are_refused(both, code, reason):

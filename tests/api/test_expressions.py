@@ -157,8 +157,8 @@ def test_reductions_are_computed_in_float64(compare, code):
     ("code", "words"),
     [
         ("bool(ds.a > 0)", "neither true nor false"),
-        ("ds.a.rolling_exp(time=3)", "rolling_exp is not supported"),
-        ("ds.a.rolling(time=3).prod()", "prod is not supported"),
+        ("ds.a.argsort()", "argsort is not supported"),
+        ("ds.a.rolling(time=3).reduce(np.max)", "reduce is not supported"),
         ("ds.a.rolling(time=0)", "positive integer"),
         ("ds.a.rolling(time=3, min_periods=0)", "positive integer"),
         ("np.add.reduce(ds.a)", "cannot apply add.reduce"),

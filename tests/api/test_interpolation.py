@@ -90,8 +90,7 @@ def test_a_series_too_long_for_a_reader_is_rechunked_first(cluster, tmp_path):
 @pytest.mark.parametrize(
     ("code", "reason"),
     [
-        ("x.interp(lat=[1], method='cubic')", "linear"),
-        ("x.interp(lat=[1], kwargs={'fill_value': 0})", "extrapolate"),
+        ("x.interp(lat=[1], method='bent')", "bent"),
         ("x.interp(level=[1])", "level"),
         ("x.interp(lat=[])", "interpolate"),
         ("(x > 0).interp(lat=[1])", "booleans"),

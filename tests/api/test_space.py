@@ -333,12 +333,11 @@ def test_equal_numbers_of_hours_and_of_days_are_other_labels(tmp_path):
         ("ds.t * ds.time", "must hold numbers"),
         ("ds.t * xr.DataArray(np.zeros(3 << 20), {'n': np.arange(3 << 20)})", "gridshift.source"),
         ("ds.t.weighted(held.t.isel(time=0))", "fillna"),
-        ("ds.t.weighted(cos).quantile(0.5)", "not supported"),
+        ("ds.t.weighted(cos).sum_of_squares()", "not supported"),
         ("ds.t.groupby(regions[1:])", "does not have the array's labels"),
         ("ds.t.groupby(regions) - 1", "can only be reduced"),
         ("ds.t.groupby('time.month').longest_run().plan()", "use resample"),
         ("model.t.idxmax('time').isel(lon=[3, 1]).mean('lon').sizes", "computed dates"),
-        ("ds.t.polyfit('time', 2)", "only deg=1"),
     ],
 )
 def test_what_is_not_supported_is_refused_when_it_is_written(libraries, code, advice):

@@ -15,6 +15,7 @@ from gridshift.api.expressions import call
 from gridshift.api.grouping import Groupable
 from gridshift.api.reductions import Dims, Reductions
 from gridshift.api.variable import Aggregate, Variable
+from gridshift.api.xarray_methods import InXarray
 from gridshift.bounds import Bounds
 from gridshift.errors import RequestRefused
 
@@ -91,6 +92,14 @@ class Coarsen(Reductions):
         return array._as_xarray_does(
             "construct", lambda x: x.coarsen(lengths).construct(window_dim, keep_attrs, **by_name)
         )
+
+    def prod(self, **options: Any) -> Any:
+        """The product of each block's valid values."""
+        lengths, boundary, side = (
+            {dim: blocks[key] for dim, blocks in self._blocks.items()}
+            for key in ("length", "boundary", "side")
+        )
+        return InXarray(self._array).coarsen(lengths, boundary, side).prod(**options)
 
     def any(self) -> Any:
         """Whether any element of each block is true."""

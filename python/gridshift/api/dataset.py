@@ -60,6 +60,7 @@ from gridshift.api.stacked_index import check_stacks_agree
 from gridshift.api.values import ArrayValues, Values
 from gridshift.api.variable import Aggregate, Variable
 from gridshift.api.weighted_regions import WeightedRegions
+from gridshift.api.xarray_methods import InXarray
 from gridshift.errors import RequestRefused
 from gridshift.escape import escape
 
@@ -73,6 +74,8 @@ class Lazy(Shorthands, AlongSeries, Positions, Values, Coarsenable, Interpolatin
         """A reduction, or else a variable or a coordinate: as in xarray, methods come first."""
         # `copy` and notebooks ask for private names, for which the engine need not be asked.
         if not name.startswith("_") and name not in reductions():
+            if InXarray(self).has(name):
+                return getattr(InXarray(self.copy()), name)
             if isinstance(self, Dataset) and name in self._written:
                 return self[name]
             if name in self._unreadable:
@@ -131,15 +134,19 @@ class Lazy(Shorthands, AlongSeries, Positions, Values, Coarsenable, Interpolatin
             lost = {name: self.coords[name].variable for name in scalars - {*reduced.dims}}
             return reduced._with_coordinates(lost) if lost else reduced
 
-        return statistics.Weighted(reduce)
+        return statistics.Weighted(
+            reduce, InXarray(self.copy(), [("weighted", {"weights": weights})])
+        )
 
-    def polyfit(self, dim: str, deg: int, skipna: bool | None = None) -> Dataset:
-        """The least-squares line along `dim`. As in xarray, a slope in time is per nanosecond."""
-        if deg != 1 or dim not in self.dims:
-            raise RequestRefused(
-                f"polyfit takes one of {self.dims}, and only deg=1\n"
-                "  For another degree, compute the array first, or use gridshift.apply_ufunc."
-            )
+    def polyfit(
+        self, dim: str, deg: int, skipna: bool | None = None, *more: Any, **options: Any
+    ) -> Dataset:
+        """The least-squares polynomial along `dim`. As in xarray, time counts in nanoseconds.
+
+        A line without further `options` comes from exact sums. Anything else is xarray's own fit.
+        """
+        if deg != 1 or more or options or dim not in self.dims:
+            return cast(Dataset, InXarray(self).polyfit(dim, deg, skipna, *more, **options))
         self, labels = self._pinned([dim]), self._coordinate(dim)
         return Dataset._of(
             {

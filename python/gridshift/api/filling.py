@@ -4,13 +4,14 @@ from __future__ import annotations
 
 from collections.abc import Mapping
 from numbers import Real
-from typing import Any, Literal, Self
+from typing import Any, Self, cast
 
 import numpy as np
 import pandas as pd  # type: ignore[import-untyped]
 import xarray as xr
 
 from gridshift.api.grouping import Groupable
+from gridshift.api.xarray_methods import InXarray
 from gridshift.errors import RequestRefused
 
 
@@ -28,20 +29,21 @@ class Filling(Groupable):
     def interpolate_na(
         self,
         dim: str,
-        method: Literal["linear", "nearest"] = "linear",
+        method: str = "linear",
         limit: int | None = None,
         use_coordinate: bool | str = True,
         max_gap: Any = None,
+        **options: Any,
     ) -> Self:
         """Fills each gap along `dim` from the valid values on both sides.
 
         Only the first `limit` values of a gap are filled, and none if the labels on its sides lie
         more than `max_gap` apart. With a `max_gap` and even steps, no series is held whole.
+        Other methods than "linear" and "nearest", and any `options`, run as xarray's own.
         """
-        if method not in ("linear", "nearest") or dim not in self.dims:
-            raise RequestRefused(
-                f'interpolate_na takes one of {self.dims}, and the method "linear" or "nearest"'
-            )
+        if method not in ("linear", "nearest") or options or dim not in self.dims:
+            given = dim, method, limit, use_coordinate, max_gap
+            return cast(Self, InXarray(self).interpolate_na(*given, **options))
         self = self._pinned([dim])
         labels = np.arange(self.sizes[dim])
         if use_coordinate:

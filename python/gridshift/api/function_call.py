@@ -52,7 +52,9 @@ class LazyArray(NamedTuple):
 class Arguments:
     """The lazy arguments of a call. They may have different labels only `along` some dimensions."""
 
-    def __init__(self, given: Sequence[Any], along: Collection[str] = ()) -> None:
+    def __init__(
+        self, given: Sequence[Any], along: Collection[str] = (), is_for_users_code: bool = True
+    ) -> None:
         """`given` are all arguments, of which those in memory are only checked."""
         objects = [own for own in map(in_memory, given) if isinstance(own, blocks.Part)]
         objects += [xr.DataArray(own) for own in given if isinstance(own, xr.Variable)]
@@ -66,7 +68,8 @@ class Arguments:
         self._indexes: dict[str, Any] = {}
         self._places: dict[int, dict[Hashable, int]] = {}
         for lazy in (own for own in given if isinstance(own, Computation)):
-            check_may_call(lazy._source)
+            if is_for_users_code:
+                check_may_call(lazy._source)
             self._add(lazy, along)
 
     def _add(self, lazy: Any, along: Collection[str]) -> None:
@@ -178,22 +181,32 @@ class FunctionCall:
         The operator has further `fields`. `chunked` sets the chunks of its inputs, given the
         dimensions that it reduces.
         """
-        arrays, outputs = self._arguments.arrays, [*map(self._output, self._outputs.items())]
-        for output in outputs:
-            output["dtype"] = stored_type(output["dtype"], udf.name)
+        arrays = self._arguments.arrays
+        dtypes = [stored_type(own.dtype, udf.name) for own in self._outputs.values()]
         shapes = [([*map(str, own.dims)], self._new_sizes(own)) for own in self._outputs.values()]
         adapter = functools.partial(
             adapters.arranged, adapter=adapter, outputs=shapes, over=self._over
         )
         if not may_round:
-            dtypes = [output["dtype"] for output in outputs]
             adapter = functools.partial(adapters.unrounded, adapter=adapter, dtypes=dtypes)
         labels = labels_for_messages(
             ([dim for dim, name in own.names.items() if dim == name], own.template)
             for own in arrays
         )
-        fields |= {"over": self._over, "outputs": outputs, "code": udf.code(adapter, labels, tried)}
-        inputs = [array.planned() for array in arrays]
+        return self.planned(udf.code(adapter, labels, tried), chunked, **fields)
+
+    def planned(
+        self,
+        code: Mapping[str, Any],
+        chunked: Callable[[list[Variable], list[str]], list[Variable]] | None = None,
+        **fields: Any,
+    ) -> list[Variable]:
+        """The outputs of the operator that has this `code`. The rest is as for `variables`."""
+        outputs = [*map(self._output, self._outputs.items())]
+        for output in outputs:
+            output["dtype"] = stored_type(output["dtype"], code["name"])
+        fields |= {"over": self._over, "outputs": outputs, "code": code}
+        inputs = [array.planned() for array in self._arguments.arrays]
         inputs = inputs if self._arguments.sizes else [own.expanded(DUMMY_DIM) for own in inputs]
         inputs = in_one_source(chunked(inputs, self._over) if chunked else inputs)
         node = Node("function", fields, tuple(variable.node for variable in inputs))

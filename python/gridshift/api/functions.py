@@ -21,6 +21,9 @@ from gridshift.api.user_functions import plain_attributes
 from gridshift.api.variable import Aggregate, Variable
 from gridshift.errors import RequestRefused, UnsupportedArgument
 
+_MAX_DEGREE = 24
+"""An expression reads at most 32 arrays."""
+
 
 def where(cond: Any, x: Any, y: Any) -> Any:
     """`x` where `cond` is true, and elsewhere `y`. At least one of them must be lazy."""
@@ -128,14 +131,24 @@ def _reduce_pair(function: Mapping[str, Any], a: DataArray, b: DataArray, dim: D
     return product._each(lambda _: reduce_pair(a._operand(""), b._operand(""), how))
 
 
-def polyval(coord: xr.DataArray, coeffs: DataArray) -> DataArray:
-    """The line that `polyfit` gave, at each label of `coord`. Subtract it to remove a trend."""
-    if not isinstance(coeffs, DataArray) or list(coeffs.indexes.get("degree", ())) != [1, 0]:
-        raise RequestRefused("polyval takes the lazy coefficients of a line, as polyfit gives them")
-    numbers = xr.polyval(coord, xr.DataArray([1.0, 0.0], {"degree": [1, 0]}))
-    slope, intercept = (coeffs.sel(degree=degree, drop=True) for degree in (1, 0))
-    line: DataArray = as_lazy(numbers) * slope + intercept
-    return line
+def polyval(coord: xr.DataArray, coeffs: Any, degree_dim: str = "degree") -> Any:
+    """The polynomial that `polyfit` gave, at each label of `coord`. Subtract it to detrend."""
+    is_lazy = isinstance(coeffs, Lazy)
+    degrees = np.asarray(coeffs.indexes.get(degree_dim, ()) if is_lazy else ())
+    if degrees.dtype.kind not in "iu" or not degrees.size or not 0 <= degrees.max() <= _MAX_DEGREE:
+        raise RequestRefused(
+            f"polyval takes lazy coefficients along {degree_dim}, of the degrees 0 to {_MAX_DEGREE}"
+        )
+    numbers = as_lazy(xr.polyval(coord, xr.DataArray([1.0, 0.0], {"degree": [1, 0]})))
+    highest, *others = (
+        coeffs.sel({degree_dim: degree}, drop=True) if degree in degrees else 0
+        for degree in range(degrees.max(), -1, -1)
+    )
+    # Horner's method, as in xarray.
+    total = numbers * highest + others[0] if others else numbers * 0 + highest
+    for coefficient in others[1:]:
+        total = total * numbers + coefficient
+    return total
 
 
 class DataTree(Computation):

@@ -26,7 +26,9 @@ from gridshift.api.reductions import Dims, Reductions, missing_attribute
 from gridshift.api.relabel import Relabelling
 from gridshift.api.time_axis import has_dates
 from gridshift.api.variable import Aggregate, Variable
+from gridshift.api.xarray_methods import InXarray
 from gridshift.errors import RequestRefused
+from gridshift.udf.methods import METHODS
 
 _ONLY_OF_NUMBERS = {"sum", "mean", "var", "std", "median", "quantile"}
 """The reductions that text does not have."""
@@ -280,6 +282,12 @@ class Resample(HasMembers, Reductions):
     ) -> Any:
         """Reduces each group with `func(values, axis=..., **kwargs)`, which runs at the nodes."""
         return self._reduce(user_functions.reduction(func, kwargs, keep_attrs), dim)
+
+    def __getattr__(self, name: str) -> Any:
+        if f"resample.{name}" not in METHODS or self._members.method != "resample":
+            return super().__getattr__(name)
+        call = self._members
+        return getattr(InXarray(call.array).resample(*call.args, **call.kwargs), name)
 
     def cumsum(self, dim: str | None = None) -> Any:
         """The sum of each group up to each of its elements. A missing value counts as 0."""

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import functools
 from collections.abc import Mapping, Sequence
-from typing import Any, Literal, Self
+from typing import Any, Self, cast
 
 import numpy as np
 import xarray as xr
@@ -17,10 +17,9 @@ from gridshift.api.operands import literal
 from gridshift.api.reindex import Reindexing, are_same
 from gridshift.api.time_axis import as_numbers, time_unit
 from gridshift.api.variable import Aggregate, Variable
+from gridshift.api.xarray_methods import InXarray
 from gridshift.errors import RequestRefused
 from gridshift.weights.matrix import Matrix, Stencil, linear, nearest, placed
-
-Method = Literal["linear", "nearest"]
 
 
 class Interpolating(Reindexing):
@@ -29,7 +28,7 @@ class Interpolating(Reindexing):
     def interp(
         self,
         coords: Mapping[str, Any] | None = None,
-        method: Method = "linear",
+        method: str = "linear",
         assume_sorted: bool = False,
         kwargs: Mapping[str, Any] | None = None,
         **by_name: Any,
@@ -37,9 +36,17 @@ class Interpolating(Reindexing):
         """The values at other labels. DataArrays along a common dimension give points.
 
         Beyond the labels the result is NaN, unless `kwargs` is `{"fill_value": "extrapolate"}`.
-        Longitudes do not wrap, as they do in `regrid`.
+        Longitudes do not wrap, as they do in `regrid`. Other methods than "linear" and "nearest",
+        and other `kwargs`, run as xarray's own.
         """
-        wanted, extrapolates = {**(coords or {}), **by_name}, _extrapolates(method, kwargs or {})
+        wanted, options = {**(coords or {}), **by_name}, dict(kwargs or {})
+        fill = str(options.pop("fill_value", "nan"))
+        extrapolates, has_options = (
+            fill == "extrapolate",
+            options.pop("bounds_error", None) or options,
+        )
+        if method not in ("linear", "nearest") or has_options or fill not in ("nan", "extrapolate"):
+            return cast(Self, InXarray(self).interp(wanted, method, assume_sorted, kwargs))
         self, wanted = self._meeting(*wanted.values())._with_date_types_of(wanted)
         self._check_are_not_stacked("interpolate", wanted)
         known = self._template().coords.to_dataset()
@@ -96,7 +103,7 @@ class Interpolating(Reindexing):
     def interp_like(
         self,
         other: Any,
-        method: Method = "linear",
+        method: str = "linear",
         assume_sorted: bool = False,
         kwargs: Mapping[str, Any] | None = None,
     ) -> Self:
@@ -149,17 +156,6 @@ def _integral(variable: Variable, widths: xr.DataArray) -> Variable:
     return call("multiply", [variable, literal(widths)]).aggregate(how).with_quantity(None)
 
 
-def _extrapolates(method: str, options: Mapping[str, Any]) -> bool:
-    fill = str(options.get("fill_value", "nan"))
-    others = options.keys() - {"fill_value", "bounds_error"} or options.get("bounds_error")
-    if method not in ("linear", "nearest") or others or fill not in ("nan", "extrapolate"):
-        raise RequestRefused(
-            'interp takes the methods "linear" and "nearest", and of kwargs only '
-            '{"fill_value": "extrapolate"}\n  For others, use gridshift.apply_ufunc.'
-        )
-    return fill == "extrapolate"
-
-
 def _dims_at(dim: str, points: Mapping[str, xr.Variable]) -> tuple[Any, ...]:
     """The dimensions that take the place of `dim`."""
     return points[dim].dims if dim in points else (dim,)
@@ -181,7 +177,7 @@ def _matrix(
     known: xr.Dataset,
     points: Mapping[str, xr.Variable],
     sizes: Mapping[Any, int],
-    method: Method,
+    method: str,
     extrapolates: bool,
 ) -> Matrix:
     """The weights for a `group` of dimensions. Points lie along those that have none."""

@@ -7,7 +7,7 @@ in which a gap repeats a neighbour, and a `map` that masks the gaps.
 from __future__ import annotations
 
 from collections.abc import Callable, Collection, Hashable, Iterable, Mapping, Sequence
-from typing import Any, Self
+from typing import Any, Self, cast
 
 import numpy as np
 import xarray as xr
@@ -23,13 +23,14 @@ from gridshift.api.take import Take
 from gridshift.api.time_axis import as_numbers
 from gridshift.api.user_functions import plain_attributes
 from gridshift.api.variable import Variable, concatenated
+from gridshift.api.xarray_methods import InXarray
 from gridshift.errors import RequestRefused
 
 _OF_QUANTITY = ("units", "long_name", "standard_name")
 """The attributes that the engine takes from the archive that it reads."""
 _LONG_GAPS_SHARE = 0.1
 """Gaps at the ends of a dimension that are this share of it are concatenated, and not masked."""
-_PAD_MODES = ("constant", "edge", "reflect", "symmetric", "wrap")
+_COPYING_MODES = ("edge", "reflect", "symmetric", "wrap")
 
 
 class DoubtfulLabels(RequestRefused):
@@ -85,25 +86,30 @@ class Reindexing(Assignment):
         self,
         pad_width: Mapping[str, Any] | None = None,
         mode: Any = "constant",
-        *,
+        stat_length: Any = None,
         constant_values: Any = None,
+        end_values: Any = None,
+        reflect_type: Any = None,
         **by_name: Any,
     ) -> Self:
-        """Adds so many elements before and after: NaN or a constant, or by `mode` copies."""
+        """Adds so many elements before and after: NaN or a constant, or by `mode` copies.
+
+        Modes that compute values, and several constants, run as xarray's own.
+        """
         widths = {**(pad_width or {}), **by_name}
-        if mode not in _PAD_MODES or np.ndim(constant_values) or isinstance(constant_values, dict):
-            raise RequestRefused(
-                f"pad takes the modes {', '.join(_PAD_MODES)}, and one constant\n"
-                "  For several constants, pad each side in turn."
-            )
         if mode != "constant" and constant_values is not None:
             raise RequestRefused(f"constant_values does not go with mode={mode!r}")
-        for dim, index in self.indexes.items() if mode == "constant" else ():
+        for dim, index in self.indexes.items() if mode not in _COPYING_MODES else ():
             if hasattr(index, "year") and np.any(widths.get(dim, 0)):
                 raise RequestRefused(
                     f"padding {dim} would give it labels that are no dates\n"
                     "  Use reindex with the dates that you want, or drop_vars first."
                 )
+        options = stat_length, constant_values, end_values, reflect_type
+        has_options = any(own is not None for own in (stat_length, end_values, reflect_type))
+        has_constants = isinstance(constant_values, dict) or np.ndim(constant_values)
+        if mode not in ("constant", *_COPYING_MODES) or has_options or has_constants:
+            return cast(Self, InXarray(self).pad(widths, mode, *options))
         constants = self._in_own_types(constant_values)
         padded = self._rearranged("pad", lambda x: x.pad(widths, mode), widths, constants)
         for dim in widths if mode == "constant" and constant_values is None else ():

@@ -3,9 +3,9 @@
 from __future__ import annotations
 
 import math
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field, replace
-from typing import Any, Generic, Literal, NoReturn, Self, TypeVar
+from typing import Any, Generic, Literal, Self, TypeVar, cast
 
 import numpy as np
 import xarray as xr
@@ -18,7 +18,9 @@ from gridshift.api.grouping import Windows
 from gridshift.api.indexers import as_names
 from gridshift.api.reductions import Dims, is_false, missing_attribute
 from gridshift.api.variable import Aggregate, Variable
+from gridshift.api.xarray_methods import InXarray
 from gridshift.errors import RequestRefused
+from gridshift.udf.methods import METHODS
 
 LazyT = TypeVar("LazyT")
 _OF_QUANTITY = ("units", "standard_name", "units_metadata")
@@ -27,9 +29,17 @@ _OF_QUANTITY = ("units", "standard_name", "units_metadata")
 class AlongSeries(Filling):
     """The methods that take the elements along a dimension in order."""
 
-    def cumsum(self, dim: str) -> Self:
-        """The sum up to each element along `dim`. A missing value counts as 0."""
-        return self._along(dim, "cumsum")
+    def cumsum(self, dim: Dims = None, *, skipna: bool | None = None, **options: Any) -> Self:
+        """The sum up to each element along `dim`. With `skipna`, a missing value counts as 0."""
+        if isinstance(dim, str) and not is_false(skipna) and not options:
+            return self._along(dim, "cumsum")
+        return cast(Self, InXarray(self).cumsum(dim, skipna=skipna, **options))
+
+    def cumulative(self, dim: str | Iterable[str], min_periods: int = 1) -> Rolling[Self]:
+        """Windows from the first element up to each, as in `cumulative("time").max()`."""
+        if unknown := {*as_names(dim)} - {*self.dims}:
+            raise RequestRefused(f"there is no dimension {min(unknown)!r}; choose from {self.dims}")
+        return self.rolling({name: self.sizes[name] for name in as_names(dim)}, min_periods)
 
     def diff(self, dim: str, n: int = 1, *, label: Literal["upper", "lower"] = "upper") -> Self:
         """The difference of neighbours along `dim`, taken `n` times."""
@@ -150,7 +160,11 @@ class Rolling(Generic[LazyT]):
         fields = {"window": window.length, "center": None if window.center else False}
         return Constructed(self._array, dim, window_dim, fields, self)
 
-    def __getattr__(self, name: str) -> NoReturn:
+    def __getattr__(self, name: str) -> Any:
+        if f"rolling.{name}" in METHODS:
+            lengths = {dim: window.length for dim, window in self._windows.items()}
+            center = {dim: window.center for dim, window in self._windows.items()}
+            return getattr(InXarray(self._array).rolling(lengths, self._min_periods, center), name)
         in_xarray = type(xr.DataArray([0], dims="time").rolling(time=1))
         raise missing_attribute(self, name, in_xarray)
 

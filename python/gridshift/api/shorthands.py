@@ -5,7 +5,7 @@ from __future__ import annotations
 import functools
 import operator
 from collections.abc import Callable, Mapping
-from typing import Any, Self, TypeVar
+from typing import Any, Self, TypeVar, cast
 
 import numpy as np
 import xarray as xr
@@ -20,6 +20,7 @@ from gridshift.api.reductions import Dims
 from gridshift.api.reindex import with_attributes_of
 from gridshift.api.time_axis import time_unit
 from gridshift.api.variable import Variable
+from gridshift.api.xarray_methods import InXarray
 from gridshift.errors import RequestRefused
 
 T = TypeVar("T")
@@ -124,12 +125,14 @@ class Shorthands(Combining, Groupable):
 
         return self._changed(rounded)
 
-    def differentiate(self, coord: str, *, datetime_unit: Any = None) -> Self:
+    def differentiate(self, coord: str, edge_order: int = 1, datetime_unit: Any = None) -> Self:
         """The derivative along a dimension, by `numpy.gradient`'s differences.
 
         Along time it is per `datetime_unit`, such as "D". As in xarray, the default is the unit of
         the labels' type, and for dates of cftime the second.
         """
+        if edge_order != 1 or (coord in self.coords and coord not in self.dims):
+            return cast(Self, InXarray(self).differentiate(coord, edge_order, datetime_unit))
         here, labels = self._positions(coord), self._coordinate(coord).values
         if labels.dtype.kind in "Mm" or hasattr(labels[0], "calendar"):
             is_cftime = labels.dtype.kind == "O"

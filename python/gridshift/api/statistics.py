@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Callable
 from dataclasses import dataclass, replace
-from typing import Any, Generic, NoReturn, TypeVar
+from typing import Any, Generic, TypeVar
 
 import numpy as np
 import xarray as xr
@@ -120,6 +120,8 @@ class Weighted(Generic[LazyT]):
 
     _reduce: Callable[[Statistic, Dims, bool | None, bool], LazyT]
     """Takes the statistic, the dimensions, `skipna`, and whether the attributes are kept."""
+    _in_xarray: Any
+    """Has the further methods of xarray that run on tiles."""
 
     def mean(
         self, dim: Dims = None, *, skipna: bool | None = None, keep_attrs: bool | None = None
@@ -145,7 +147,9 @@ class Weighted(Generic[LazyT]):
         """The sum of the weights of the valid values, or NaN if that is 0."""
         return self._reduce(sum_of_weights, dim, None, False)
 
-    def __getattr__(self, name: str) -> NoReturn:
+    def __getattr__(self, name: str) -> Any:
+        if name == "quantile":
+            return self._in_xarray.quantile
         one = xr.DataArray([1.0])
         raise missing_attribute(self, name, type(one.weighted(one)))
 

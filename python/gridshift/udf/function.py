@@ -137,11 +137,15 @@ class Function:
         if named := [name for name, is_named in pickled.undeclared_packages.items() if is_named]:
             self._check_is_the_same_here(named, tried)
         self._held.extend((own, tried.draws) for own in pickled.generators)
+        # An import that a node has made before sees no variable of `environment`. Only a trial
+        # shows whether it looks for one that is not sent.
+        may_share_imports = tried.memory_bytes and not self.environment
         return {
             "name": self.name,
             "version": self.version,
             "fingerprint": fingerprint,
             "pickle": pickled.text,
+            "imports": pickled.imports if may_share_imports else [],
             "python": sys.executable,
             "memory_bytes": memory_bytes,
             "bytes_per_element": bytes_per_element,

@@ -36,6 +36,8 @@ class Method(NamedTuple):
     libraries: str = ""
     """Those beside xarray, NumPy and pandas that may decide its numbers."""
     keeps_units: bool = True
+    spreads_nan: bool = False
+    """Whether a NaN or an infinity in one cell may spoil the others that xarray gets with it."""
 
 
 _ROLLING = "min_periods center keep_attrs"
@@ -48,7 +50,9 @@ METHODS = {
     "cumsum": Method("dim", "skipna keep_attrs"),
     "cumulative_integrate": Method("coord", "datetime_unit", keeps_units=False),
     "differentiate": Method("coord", "edge_order datetime_unit", keeps_units=False),
-    "interp": Method("coords", "method assume_sorted kwargs method_non_numeric", "scipy"),
+    "interp": Method(
+        "coords", "method assume_sorted kwargs method_non_numeric", "scipy", spreads_nan=True
+    ),
     "interp_calendar": Method("dim", "target", "scipy"),
     "interpolate_na": Method(
         "dim", f"method limit use_coordinate max_gap keep_attrs {_OF_SCIPY}", _OF_SPLINES
@@ -56,7 +60,7 @@ METHODS = {
     "pad": Method(
         "pad_width", "mode stat_length constant_values end_values reflect_type keep_attrs"
     ),
-    "polyfit": Method("dim", "deg skipna rcond w full cov", keeps_units=False),
+    "polyfit": Method("dim", "deg skipna rcond w full cov", keeps_units=False, spreads_nan=True),
     "prod": Method("dim", "skipna min_count keep_attrs", keeps_units=False),
     "rank": Method("dim", "pct keep_attrs", "bottleneck", keeps_units=False),
     "coarsen.prod": Method("dim", "boundary side keep_attrs", keeps_units=False),
@@ -64,7 +68,9 @@ METHODS = {
     "resample.backfill": Method("indexer", f"{_RESAMPLE} tolerance"),
     "resample.bfill": Method("indexer", f"{_RESAMPLE} tolerance"),
     "resample.ffill": Method("indexer", f"{_RESAMPLE} tolerance"),
-    "resample.interpolate": Method("indexer", f"{_RESAMPLE} kind {_OF_SCIPY}", "scipy"),
+    "resample.interpolate": Method(
+        "indexer", f"{_RESAMPLE} kind {_OF_SCIPY}", "scipy", spreads_nan=True
+    ),
     "resample.nearest": Method("indexer", f"{_RESAMPLE} tolerance"),
     "resample.pad": Method("indexer", f"{_RESAMPLE} tolerance"),
     "resample.prod": Method(
@@ -143,18 +149,34 @@ def _on_block(
     steps: Sequence[Step],
     labels: xr.Coordinates,
 ) -> list[np.ndarray]:
-    """`call` has the `dims` of the argument and its `variable`, which is None for a DataArray. Each
-    of its `outputs` has such a name too, and its new dimensions. They keep all but those `over`."""
-    values = xr.Variable([*region], arguments[0])
-    values = values.isel(dict.fromkeys(region.keys() - call["dims"], 0)).transpose(*call["dims"])
-    name = call["variable"]
-    given = xr.DataArray(values, labels) if name is None else xr.Dataset({name: values}, labels)
-    result = called(given, steps, call["versions"])
-    kept = [dim for dim in region if dim not in call["over"]]
-    return [
-        (result if name is None else result[name]).variable.set_dims([*new, *kept]).values
-        for name, new in call["outputs"]
-    ]
+    """`call` has the `dims` of the argument, those that the method works `along`, and its
+    `variable`, which is None for a DataArray. Each of its `outputs` has such a name too, and its
+    new dimensions. They keep all dimensions but those in `over`."""
+    block = xr.Variable([*region], arguments[0])
+    block = block.isel(dict.fromkeys(region.keys() - call["dims"], 0)).transpose(*call["dims"])
+    kept, variable = [dim for dim in region if dim not in call["over"]], call["variable"]
+
+    def results_of(values: xr.Variable) -> list[np.ndarray]:
+        given = xr.Dataset({variable: values}, labels) if variable else xr.DataArray(values, labels)
+        result = called(given, steps, call["versions"])
+        return [
+            (result[name] if name else result).variable.set_dims([*new, *kept]).values
+            for name, new in call["outputs"]
+        ]
+
+    if not method_of(steps).spreads_nan or np.isfinite(block.values).all():
+        return results_of(block)
+    # Otherwise a result would depend on which cells share a block.
+    has_nan, has_infinity = (
+        block.copy(data=test(block.values)).any(call["along"]) for test in (np.isnan, np.isinf)
+    )
+    kinds, merged = has_nan + 2 * has_infinity, None
+    for kind in np.unique(kinds):
+        is_own = kinds == kind
+        results = results_of(block.where(is_own, 0))  # type: ignore[no-untyped-call]
+        pairs = zip(results, merged or results, strict=True)
+        merged = [np.where(is_own.set_dims(kept), own, earlier) for own, earlier in pairs]
+    return merged or []
 
 
 def encoded(value: Any) -> Any:
@@ -170,11 +192,13 @@ def encoded(value: Any) -> Any:
         return {"labelled": [encoded(value.variable), labels]}
     if isinstance(value, xr.Variable):
         return {"variable": [value.dims, encoded(value.values)]}
+    if isinstance(value, pd.Index) and getattr(value, "tz", None) is None:
+        return {"index": encoded(np.asarray(value))}
     if isinstance(value, datetime.timedelta):
         value = pd.Timedelta(value).to_timedelta64()
     elif isinstance(value, datetime.datetime) and value.tzinfo is None:
         value = pd.Timestamp(value).to_datetime64()
-    elif not (isinstance(value, np.ndarray | np.generic | pd.Index | range) or _is_date(value)):
+    elif not (isinstance(value, np.ndarray | np.generic | range) or _is_date(value)):
         raise TypeError(f"a {type(value).__name__} is no number, text, date or array")
     return _encoded_array(np.asarray(value))
 
@@ -215,6 +239,8 @@ def decoded(plain: Any) -> Any:
             return xr.DataArray(decoded(variable), decoded(labels))
         case {"variable": [dims, values]}:
             return xr.Variable(dims, decoded(values))
+        case {"index": values}:
+            return xr.Variable("index", decoded(values)).to_index().rename(None)
         case {"dates": [numbers, str(calendar), has_year_zero]}:
             import cftime
 

@@ -45,6 +45,8 @@ _MIN_DELTA_ENCODED_DATES = 1000
 _MODULE_NAMES = ("__package__", "__file__")
 """What a function needs of its module, even if the module itself is not sent."""
 _IMPORT_STATE = ("__builtins__", "__loader__", "__spec__")
+_IMPORTED_WHOLE = ("cftime", "numpy", "pandas", "xarray", "xclim", "xsdba")
+"""The packages whose import leaves little for that of their modules."""
 _CACHED_FUNCTION = type(functools.cache(len))
 _SENT_MODULES = (
     adapters,
@@ -70,6 +72,8 @@ class Pickled(NamedTuple):
     """All that the nodes may import for it."""
     generators: list[Any]
     """The random generators of which it has copies."""
+    imports: list[str]
+    """The installed modules that unpickling imports, and that a node had better import once."""
 
 
 def dumps(
@@ -148,7 +152,7 @@ def _dumps(
     loaded = (name for name in packages.WITH_CONSTANTS if name in sys.modules)
     with_constants = [name for name in loaded if name.partition(".")[0] in imported]
     text = base64.b64encode(zlib.compress(outer)).decode()
-    return Pickled(text, undeclared, with_constants, required, held)
+    return Pickled(text, undeclared, with_constants, required, held, first.costly_imports())
 
 
 def _accessors_among(names: Collection[str]) -> list[tuple[type, str, Any]]:
@@ -176,12 +180,20 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._loads_arrays = loads_arrays
         self._registrations = contextlib.ExitStack()
         self._seen_modules: set[str] = set()
+        self._referred_to: set[str] = set()
         self._empty_modules: dict[ModuleType, _Call] = {}
 
     def dump_by_value(self, value: Any) -> _Pickler:
         with self._registrations:
             self.dump(value)
         return self
+
+    def costly_imports(self) -> list[str]:
+        """Packages and their subpackages, so that other functions of them have the same list."""
+        parts = [name.split(".") for name in self._referred_to]
+        names = {".".join(own[: 1 if own[0] in _IMPORTED_WHOLE else 2]) for own in parts}
+        names = {name for name in names if name.partition(".")[0] in self.imported}
+        return sorted(names - {"numpy", *["pandas"] * ("xarray" in names)})
 
     def reducer_override(self, value: Any) -> Any:
         if isinstance(value, ModuleType):
@@ -227,6 +239,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return
         if not is_sent_by_value(module):
             self._note_import(name)
+            self._referred_to.add(name)
             return
         self._empty_modules[module] = empty = _Call(ModuleType, name)
         # A module's functions get its own dict as their globals, so that both see what either sets.

@@ -79,6 +79,23 @@ def within_groups(r, v, _):
     return (f"{groups}.{call}", kind) if has_only(v, "fiub") else None
 
 
+@step(3)
+def method_of_xarray(r, v, _):
+    """The methods that run as xarray's own, on tiles."""
+    dim = dim_of(r, v)
+    call, kind = r.choice(
+        [
+            (f"cumsum({dim!r}, skipna=False)", ADDS),
+            (f"cumulative({dim!r}).max()", KEEPS),
+            (f"cumulative_integrate({dim!r}, 'D')", BLURS),
+            (f"rolling({dim}=2, center={r.random() < 0.5}).prod()", BLURS),
+            (f"pad({dim}=(1, 2), mode={r.choice(['maximum', 'minimum'])!r})", KEEPS),
+            (f"resample(time='11h').{r.choice(['ffill', 'bfill', 'nearest', 'asfreq'])}()", KEEPS),
+        ]
+    )
+    return (f"{v}.{call}", kind) if has_only(v, "f") and is_finite(v) else None
+
+
 @step()
 def position_of_extreme(r, v, _):
     code = f"{v}.{r.choice(['argmax', 'argmin'])}({dim_of(r, v)!r})"

@@ -8,6 +8,7 @@ LISTED = {
     r"would give it labels that are no dates": "To add dates, use `reindex`",
     r"holds (dates or durations|computed dates)": "Arithmetic with dates",
     r'refuses boundary="pad"|a padded block would be NaN': '`boundary="pad"` is refused with',
+    r"changes the coordinate .* other dimensions too": "change a coordinate that lies along other",
     r"the parts have different units": "Parts with different `units`",
     r"does not match the other operands along .*: it has \d+ from": "have none in common",
     r"would have a dimension twice": "whose key is already a dimension",

@@ -1,4 +1,4 @@
-//! One call of a user's function on one tile, in a Python child. `function.py` is the child's side.
+//! One call of a function on one tile, in a Python child. `function.py` is the child's side.
 
 use std::{ops::Range, time::Duration};
 
