@@ -18,6 +18,7 @@
 //! | `client` | Submits, watches and cancels jobs | client |
 //! | `protocol` | The messages between those, and all format versions | |
 //! | `meta_store` | The records in CLUSTER | |
+//! | `results`, `temporary` | Reading results for remote clients, and where their temporary ones lie | |
 //! | `transport`, `auth` | TLS, gRPC, tokens and the access policy | comms |
 //! | `https` | The API for clients that have only an address and a token | Dask Gateway, Spark Connect |
 //! | `reports` | What `describe`, `plan` and the like answer, on the command line and over HTTPS | |
@@ -36,7 +37,9 @@ mod meta_store;
 mod node;
 mod protocol;
 pub mod reports;
+mod results;
 mod subprocess;
+mod temporary;
 mod transport;
 
 pub use auth::{CallToken, Permitted, Policy, Token, Tokens};

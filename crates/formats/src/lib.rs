@@ -72,7 +72,7 @@ pub use pins::label_digests;
 pub use preview::preview;
 pub use provenance::{ChunkLookups, EarlierInputs, PlannedResult, UpdateComparison};
 pub use registry::{ACCESS_PROBE_KEY, ResultEncoder, SourceArray, metadata_format};
-pub use repository::{Repository, RunSnapshot};
+pub use repository::{ListedChunk, Repository, RunSnapshot, SnapshotListing};
 pub use sink::{ResultSink, TileEncoder, request_hash, result_metadata};
 pub use source::{
     ArrayDescriptor, Attributes, Catalog, CatalogQuery, ChunkForm, Coordinate, CoordinateValues,

@@ -12,6 +12,8 @@ pub struct Sharing {
     pub queueing: Queueing,
     /// The size limit of the result cache in CLUSTER.
     pub cache_bytes: u64,
+    /// The most that one user's temporary results may take in CLUSTER, before compression.
+    pub temporary_bytes: u64,
     /// The settings that tests and benchmarks change.
     pub tuning: Tuning,
     /// How long an input file must have been unchanged before its timestamp is trusted. Until then
@@ -24,6 +26,7 @@ impl Default for Sharing {
         Self {
             queueing: Queueing::Fair,
             cache_bytes: 32 << 30,
+            temporary_bytes: 16 << 30,
             settle_time: Duration::from_secs(10),
             tuning: Tuning::default(),
         }

@@ -50,8 +50,9 @@ pub use commit::{
     UnfinishedUpdate, VerifyReport, WriteMode, is_bookkeeping,
 };
 pub use commit::{
-    ChunkFile, DisplacedHead, EditBase, Head, InputCounts, Patch, ReplacedFile, Replacement,
-    RepositoryFiles, RevisionFiles, StoredFile, UpdateBase, chunks_digest,
+    ChunkFile, DisplacedHead, EditBase, FoundFile, Head, InputCounts, Inventory, Patch,
+    ReplacedFile, Replacement, RepositoryFiles, ResultVersion, RevisionFiles, StoredFile,
+    UpdateBase, chunks_digest,
 };
 pub use error::{Error, Fence, Result, is_bucket_full};
 pub use fs::{

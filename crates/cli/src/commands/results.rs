@@ -1,6 +1,6 @@
 //! `gridshift delete`, `share`, `find-input` and `consolidate-above`
 
-use std::{path::PathBuf, process::Command};
+use std::path::PathBuf;
 
 use anyhow::{Result, bail};
 use clap::Args;
@@ -150,25 +150,15 @@ pub struct ShareCommand {
 impl ShareCommand {
     pub async fn execute(self, output: Output) -> Result<ExitState> {
         let Self { dest, readers, cluster, client } = self;
-        let found = readers.iter().map(|name| find_reader(name)).collect::<Result<_>>()?;
+        let find = |name: &String| {
+            let bare = name.strip_prefix("group:").unwrap_or(name);
+            let unknown = format!("this machine has no account or group named {bare}");
+            Reader::named(name).ok_or(UsageError(unknown))
+        };
+        let found = readers.iter().map(find).collect::<Result<_, _>>()?;
         client.connect_for_query(&cluster).await?.share(&dest, found).await?;
         let names = if readers.is_empty() { "nobody else".to_owned() } else { readers.join(", ") };
         output.answer(&json!({ "readers": readers }), format!("{dest} is shared with {names}"));
         Ok(ExitState::Done)
     }
-}
-
-/// Looks `name` up in this machine's accounts or groups, unless it is an id.
-fn find_reader(name: &str) -> Result<Reader> {
-    let (database, name, reader): (_, _, fn(u32) -> Reader) = match name.strip_prefix("group:") {
-        Some(group) => ("group", group, Reader::Group),
-        None if name == "everyone" => return Ok(Reader::Everyone),
-        None => ("passwd", name, Reader::User),
-    };
-    let look_up = || {
-        let entry = Command::new("getent").args([database, "--", name]).output().ok()?.stdout;
-        String::from_utf8_lossy(&entry).split(':').nth(2)?.parse().ok()
-    };
-    let unknown = || UsageError(format!("this machine has no account or group named {name}"));
-    Ok(reader(name.parse().ok().or_else(look_up).ok_or_else(unknown)?))
 }

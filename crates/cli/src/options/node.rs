@@ -44,6 +44,9 @@ pub struct NodeArgs {
     /// [default: 32GiB]
     #[arg(long, value_name = "SIZE")]
     pub cache: Option<ByteSize>,
+    /// The space in CLUSTER for each remote user's results of `compute` and `to_netcdf` [default: 16GiB]
+    #[arg(long, value_name = "SIZE")]
+    pub temporary_space: Option<ByteSize>,
     /// How long an input file must have been unchanged before its timestamp is trusted; until then
     /// it is checked by its contents, and --local-cache does not keep it [default: 10s]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
@@ -108,6 +111,9 @@ impl NodeArgs {
                     Queueing::Fair
                 },
                 cache_bytes: self.cache.map_or(default.sharing.cache_bytes, |size| size.0),
+                temporary_bytes: self
+                    .temporary_space
+                    .map_or(default.sharing.temporary_bytes, |size| size.0),
                 tuning: Tuning::from_env().expect("main has checked the overrides"),
                 settle_time: self.settle_time.unwrap_or(default.sharing.settle_time),
             },
@@ -131,6 +137,7 @@ impl NodeArgs {
             ("https", self.https.map(|address| address.to_string())),
             ("https-certificate", text_of(&self.https_certificate)),
             ("https-key", text_of(&self.https_key)),
+            ("temporary-space", self.temporary_space.map(|size| size.0.to_string())),
         ]
         .into_iter()
         .filter_map(|(name, value)| Some([format!("--{name}"), value?]))
@@ -164,6 +171,7 @@ impl From<&NodeOptions> for NodeArgs {
             advertise: options.advertise.clone(),
             silence: Some(options.peer_timeout),
             cache: Some(ByteSize(options.sharing.cache_bytes)),
+            temporary_space: Some(ByteSize(options.sharing.temporary_bytes)),
             settle_time: Some(options.sharing.settle_time),
             first_come_first_served: options.sharing.queueing == Queueing::Arrival,
             https: https.map(|https| https.address),

@@ -48,25 +48,26 @@ const STICKY: u32 = 0o1000;
 /// Creates the cluster's folders with narrow permissions, and narrows those of existing ones. If
 /// that fails the node goes on, since some file systems have no permissions.
 pub(crate) async fn restrict_folders(cluster: &Location) {
-    let Some(root) = cluster.as_path() else { return };
     for (name, denied) in FOLDERS {
-        let path = root.join(name);
-        let restricted = async {
-            tokio::fs::DirBuilder::new()
-                .recursive(true)
-                .mode(0o777 & !denied)
-                .create(&path)
-                .await?;
-            let mode = tokio::fs::metadata(&path).await?.permissions().mode();
-            // A sticky folder is shared on purpose, and keeps others from replacing what is in it.
-            if mode & denied != 0 && mode & STICKY == 0 {
-                tokio::fs::set_permissions(&path, Permissions::from_mode(mode & !denied)).await?;
-            }
-            io::Result::Ok(())
-        };
-        if let Err(error) = restricted.await {
-            tracing::warn!(folder = %path.display(), %error, "cannot keep other accounts out");
+        restrict_folder(cluster, name, denied).await;
+    }
+}
+
+/// Does that for the folder `name`, on which the permission bits `denied` are cleared.
+pub(crate) async fn restrict_folder(cluster: &Location, name: &str, denied: u32) {
+    let Some(root) = cluster.as_path() else { return };
+    let path = root.join(name);
+    let restricted = async {
+        tokio::fs::DirBuilder::new().recursive(true).mode(0o777 & !denied).create(&path).await?;
+        let mode = tokio::fs::metadata(&path).await?.permissions().mode();
+        // A sticky folder is shared on purpose, and keeps others from replacing what is in it.
+        if mode & denied != 0 && mode & STICKY == 0 {
+            tokio::fs::set_permissions(&path, Permissions::from_mode(mode & !denied)).await?;
         }
+        io::Result::Ok(())
+    };
+    if let Err(error) = restricted.await {
+        tracing::warn!(folder = %path.display(), %error, "cannot keep other accounts out");
     }
 }
 

@@ -25,7 +25,9 @@ use rustls::pki_types::CertificateDer;
 #[cfg(test)]
 pub(crate) use self::policy::Grants;
 pub(crate) use self::{
-    files::restrict_folders, https_certificate::HttpsCertificate, identity::Identity,
+    files::{restrict_folder, restrict_folders},
+    https_certificate::HttpsCertificate,
+    identity::Identity,
     view_keys::ViewKeys,
 };
 pub use self::{

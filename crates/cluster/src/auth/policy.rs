@@ -20,6 +20,7 @@ use super::{check_user_name, edit::Edit};
 use crate::{
     Caller, Error,
     protocol::versions::{POLICY_FORMAT, RELEASE},
+    temporary::Temporary,
 };
 
 const FILE: &str = "policy.json";
@@ -318,6 +319,9 @@ impl Policy {
         stores: &dyn StoreProvider,
     ) -> Result<Location, Error> {
         check_length(caller, dest)?;
+        if let Some(own) = self.temporary(caller, dest, stores).await? {
+            return Ok(own.dest());
+        }
         let real_dest = self.resolve_outside_cluster(caller, dest, stores).await?;
         let Caller::User(user) = caller else { return Ok(real_dest) };
         // `status` prints it on the operator's terminal, which would act on a control character.
@@ -334,6 +338,17 @@ impl Policy {
             return Err(Error::refused(FailureKind::InvalidRequest, problem));
         }
         Ok(real_dest)
+    }
+
+    /// `dest`, if it is the place of a temporary result of `caller`, which needs no grant.
+    pub(crate) async fn temporary(
+        &self,
+        caller: &Caller,
+        dest: &Location,
+        stores: &dyn StoreProvider,
+    ) -> Result<Option<Temporary>, Error> {
+        let Caller::User(user) = caller else { return Ok(None) };
+        Temporary::at(&self.cluster, user, dest, stores).await
     }
 
     /// The granted folder in which a user may write `real_dest`. The operator needs none.

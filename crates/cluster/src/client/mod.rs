@@ -5,6 +5,7 @@ mod awake;
 mod forecast;
 mod offline_cancel;
 mod precompute;
+mod results;
 mod route;
 mod stale_lease;
 
@@ -12,7 +13,7 @@ use std::{pin::pin, sync::Arc, time::Duration};
 
 use gridshift_failure::FailureKind;
 use gridshift_runtime::{Host, Rpc};
-use gridshift_storage::{Deletion, Location, Reader};
+use gridshift_storage::Location;
 use gridshift_timing::TracePage;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -27,7 +28,7 @@ use crate::{
     coordinator::jobs::records::{self, StoredJob},
     election::{Lease, LeaseState},
     meta_store::MetaStore,
-    protocol::{Account, ClientRequest, ClientResponse, FetchTrace, ResultChange},
+    protocol::{Account, ClientRequest, ClientResponse, FetchTrace},
     transport::MAX_USER_MESSAGE_BYTES,
 };
 
@@ -206,42 +207,6 @@ impl Client {
     fn account(&self) -> Option<u32> {
         (self.has_token && self.relayed_token.is_none())
             .then(|| rustix::process::geteuid().as_raw())
-    }
-
-    /// Has the cluster delete the result at `dest`, unless one of its jobs is using it.
-    pub async fn delete(&self, dest: &Location) -> Result<Deletion, Error> {
-        match self.change(dest, ResultChange::Delete(self.identify(dest).await?)).await? {
-            ClientResponse::Deleted(deletion) => Ok(deletion),
-            _ => Err(Error::UnexpectedResponse),
-        }
-    }
-
-    /// Makes `readers` the only other accounts that may read the result at `dest`.
-    pub async fn share(&self, dest: &Location, readers: Vec<Reader>) -> Result<(), Error> {
-        let share = ResultChange::Share(self.identify(dest).await?, readers, self.account());
-        self.change(dest, share).await.map(drop)
-    }
-
-    /// Has the cluster give the result at `dest` the name `to`, which an overwrite uses for it. With
-    /// `exchanges`, a result of that name gets the name of `dest`. False if that cannot be done.
-    pub async fn rename(&self, dest: &Location, to: &str, exchanges: bool) -> Result<bool, Error> {
-        let Some(claim) = self.identify(dest).await? else { return Ok(false) };
-        match self.change(dest, ResultChange::Rename { claim, to: to.into(), exchanges }).await? {
-            ClientResponse::Renamed(is_done) => Ok(is_done),
-            _ => Err(Error::UnexpectedResponse),
-        }
-    }
-
-    /// The id of the claim in `dest`, by which a change that is late spares the next result.
-    async fn identify(&self, dest: &Location) -> Result<Option<u64>, Error> {
-        match self.change(dest, ResultChange::Identify).await? {
-            ClientResponse::Identified(claim) => Ok(claim),
-            _ => Err(Error::UnexpectedResponse),
-        }
-    }
-
-    async fn change(&self, dest: &Location, change: ResultChange) -> Result<ClientResponse, Error> {
-        self.call(ClientRequest::Change(JobId(self.host.random()), dest.clone(), change)).await
     }
 
     /// The status of `job`, when it ends or after a quarter of a second (a long poll).

@@ -6,16 +6,18 @@ use std::sync::{
 };
 
 use gridshift_runtime::{NodeId, Scope};
+use gridshift_scheduler::JobRecord;
 use gridshift_storage::{Destination, Location};
 use gridshift_tuning::{Timeouts, Tuning};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::scheduler_handle::SchedulerHandle;
+use super::{scheduler_handle::SchedulerHandle, temporary_space::TemporarySpace};
 use crate::{
     Error, JobId,
     coordinator::jobs::records::save_job,
     election::{LeaseHolder, StoreAccess, better_coordinator},
     meta_store::MetaStore,
+    temporary::Temporary,
 };
 
 /// The services of one coordinator. Each keeps its own state private.
@@ -29,6 +31,7 @@ pub(crate) struct CoordinatorContext {
     pub scheduler: SchedulerHandle,
     /// Held while the declarations of precomputed statistics are changed, or read again.
     pub declaring: tokio::sync::Mutex<()>,
+    pub temporary: TemporarySpace,
     /// Whether a request to CLUSTER has had to be repeated.
     pub has_store_failed: AtomicBool,
 }
@@ -37,6 +40,12 @@ impl CoordinatorContext {
     pub fn destination(&self, dest: &Location) -> gridshift_storage::Result<Destination> {
         let dest = self.scope.host().destination(dest)?.in_term(self.lease.term());
         Ok(dest.with_max_server_copy(self.tuning.max_server_copy_bytes))
+    }
+
+    /// The temporary result that the job of `record` writes, if it writes one.
+    pub async fn temporary_of(&self, record: &JobRecord) -> Result<Option<Temporary>, Error> {
+        let (cluster, stores) = (&self.store.location, self.scope.host().stores());
+        Temporary::at(cluster, &record.user, &record.submission.dest, stores).await
     }
 
     /// Repeats a `request` to CLUSTER until it succeeds. This needs no deadline: a coordinator that

@@ -25,6 +25,7 @@ mod context;
 pub(crate) mod declarations;
 pub(crate) mod jobs;
 mod scheduler_handle;
+mod temporary_space;
 
 use std::{
     io,
@@ -59,6 +60,7 @@ use self::{
         Quota, WithdrawalWatch, records,
     },
     scheduler_handle::SchedulerHandle,
+    temporary_space::TemporarySpace,
 };
 use crate::{
     CallToken, Caller, JobId, Sharing,
@@ -125,6 +127,7 @@ impl Coordinator {
                 scheduler: SchedulerHandle::new(store.clone(), execute),
                 declaring: tokio::sync::Mutex::default(),
                 has_store_failed: false.into(),
+                temporary: TemporarySpace::new(sharing.temporary_bytes),
                 scope,
                 store,
                 timeouts,
@@ -397,7 +400,7 @@ impl Coordinator {
         holder.renew_until_lost(lease, update).await;
     }
 
-    /// Removes old leases and endings from CLUSTER, and lists the result cache.
+    /// Removes old leases, endings and temporary results from CLUSTER, and lists the result cache.
     async fn clean_up_periodically(self: Arc<Self>, lease: Lease) {
         let CoordinatorContext { store, scheduler, timeouts, .. } = &*self.context;
         let interval = timeouts.cleanup_interval();
@@ -418,6 +421,11 @@ impl Coordinator {
             let unread = scheduler.read(Scheduler::unread_descriptions).unwrap_or_default();
             let descriptions = self.read_descriptions(unread, interval).await;
             scheduler.update(|scheduler, _| scheduler.on_descriptions_read(descriptions));
+            let (context, directory) = (&self.context, self.api.directory());
+            let sweeping = Box::pin(context.temporary.sweep(context, &directory));
+            if let Ok(Err(error)) = timeout(interval, sweeping).await {
+                tracing::warn!(%error, "cannot remove expired temporary results");
+            }
         }
     }
 }

@@ -27,7 +27,6 @@ pub(super) struct Call<'a> {
     pub token: CallToken,
     /// Calls the coordinator with the caller's token.
     pub client: Client,
-    #[allow(dead_code)]
     pub headers: HeaderMap,
     pub admission: Arc<Admission>,
     pub max_body_bytes: u64,

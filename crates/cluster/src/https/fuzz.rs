@@ -8,6 +8,7 @@ use super::{
     call::parse,
     jobs::JobBody,
     query::{Query, QueryKind},
+    results::part_of,
     route::Route,
 };
 
@@ -30,7 +31,11 @@ fn calls() {
     ]
     .map(|(name, body)| (QueryKind::named(name).unwrap(), body.as_bytes()));
     assert!(queries.iter().all(|(kind, body)| Query::parse(*kind, body).is_ok()));
-    let targets = ["/v1/jobs/00000000000000ff?wait=2.5", "/v1/queries/plan?submission=%30"];
+    let targets = [
+        "/v1/jobs/00000000000000ff?wait=2.5",
+        "/v1/queries/plan?submission=%30",
+        "/v1/results/file?dest=s3%3A%2F%2Fb%2Fc&version=ff-2&key=t2m/c/0",
+    ];
     for_each_input!(|input: &[u8]| {
         for target in targets {
             hold(input, target.as_bytes(), 256 << 10, |bytes| {
@@ -43,6 +48,13 @@ fn calls() {
         for (kind, body) in queries {
             hold(input, body, 1 << 20, |bytes| drop(Query::parse(kind, bytes)));
         }
+        let open = br#"{"dest":"/a","job":"00000000000000ff","partial":true}"#;
+        hold(input, open, 1 << 20, |bytes| drop(Query::parse(QueryKind::Open, bytes)));
+        hold(input, b"bytes=3-70", 64 << 10, |bytes| {
+            assert!(
+                part_of(bytes, 50).ok().is_none_or(|part| part.start < part.end && part.end <= 50)
+            );
+        });
         hold(input, job.as_bytes(), 4 << 20, |bytes| drop(submission(bytes)));
     });
 }

@@ -16,7 +16,8 @@ use super::{
     response::{self, Rejection, Response},
 };
 use crate::{
-    Error, JobId, JobStatus, Submission, Submitted, protocol::parsed_json_bytes, reports::JobReport,
+    Error, JobId, JobStatus, Submission, Submitted, protocol::parsed_json_bytes,
+    reports::JobReport, temporary::Temporary,
 };
 
 /// How long a call waits for its job to be planned, before it is told to come again.
@@ -90,7 +91,8 @@ pub(super) async fn submit(
 ) -> Result<Response, Rejection> {
     let (body, deadline) = (call.body().await?, Instant::now() + wait);
     call.reserve(parsed_json_bytes(&body)).await?;
-    let temporary = call.node.store().location.clone();
+    let (cluster, (host, _)) = (&call.node.store().location, call.node.host_and_sandbox());
+    let temporary = Temporary::new(cluster, &call.user, id, host.stores()).await?.dest();
     let parsing = panics::spawn_blocking(move || -> Result<_, Rejection> {
         Ok(parse::<JobBody>(&body)?.into_submission(temporary)?)
     });

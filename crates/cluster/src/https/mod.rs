@@ -2,6 +2,7 @@
 //!
 //! ```text
 //!   listener ─► token ─► limits ─► route ─┬─ jobs, status ─► the coordinator, with the caller's token
+//!       │                                 ├─ results' files ► read here, under the caller's grants
 //!       │                                 └─ queries ──────► a subprocess, under the caller's grants
 //!       └─────► view key ─► limits ─► the status page
 //! ```
@@ -21,6 +22,7 @@ mod port;
 mod query;
 mod query_runner;
 mod response;
+mod results;
 mod route;
 
 use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
@@ -40,6 +42,7 @@ use self::{
     limits::{Admission, Connection, Limits},
     query_runner::QueryRunner,
     response::{Rejection, Response},
+    results::RecentUses,
     route::Route,
 };
 pub(crate) use self::{listener::HttpsListener, query::AnswerQuery};
@@ -70,6 +73,7 @@ pub(crate) struct Api {
     tokens: Arc<Tokens>,
     limits: Arc<Limits>,
     queries: QueryRunner,
+    uses: Arc<RecentUses>,
 }
 
 impl Api {
@@ -77,7 +81,7 @@ impl Api {
         let tokens = Tokens::of(&node.store().location)?.into();
         let limits = Limits::new(node.budgets());
         let queries = QueryRunner::new(node.budgets().capacity, limits.user_memory_bytes);
-        Ok(Arc::new(Self { node, dashboard, tokens, limits, queries }))
+        Ok(Arc::new(Self { node, dashboard, tokens, limits, queries, uses: Arc::default() }))
     }
 
     async fn respond(&self, connection: &Arc<Connection>, request: Request<Incoming>) -> Response {
@@ -140,6 +144,10 @@ impl Api {
             Route::Status => status(call).await,
             Route::Query(kind) => self.queries.run(call, kind).await,
             Route::Submit { id, wait } => jobs::submit(call, id, wait).await,
+            Route::File(request) => results::file(call, &self.uses, request).await,
+            Route::Identify => results::identify(call).await,
+            Route::Delete => results::delete(call).await,
+            Route::Share => results::share(call).await,
             Route::Attach(id) => jobs::attach(call, id).await,
             Route::Watch { job, wait } => jobs::watch(call, job, wait).await,
             Route::Cancel { job, submission } => jobs::cancel(call, job, submission).await,

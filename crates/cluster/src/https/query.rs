@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use gridshift_failure::FailureKind;
+use gridshift_failure::{Failure, FailureKind};
 use gridshift_plan::LogicalPlan;
 use gridshift_runtime::{Rpc, SandboxCall};
 use gridshift_scheduler::{Forecast, ForecastRequest};
@@ -21,10 +21,13 @@ use crate::{
     Caller, Error, Policy, Precomputed,
     coordinator::jobs::PlanError,
     reports::{self, DescribeOptions, PlannedRequest, Reporter},
+    results::{OpenBody, OpenResult, ReadError, permit_reading},
 };
 
 /// The nice value of a query on a node that has work. It then gets about a tenth of a busy core.
 const NICENESS_BESIDE_JOBS: i32 = 10;
+/// A result's coordinates may take the answer's limit divided by this, and so may its chunks. Base64 adds a third.
+const UNASKED_DIVISOR: u64 = 4;
 
 /// The commands that can be asked as queries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,11 +40,13 @@ pub(super) enum QueryKind {
     Snapshot,
     FindGaps,
     SpellUnits,
+    /// Opens a result. It is no command, and has a route of its own.
+    Open,
 }
 
 impl QueryKind {
     pub fn named(name: &str) -> Option<Self> {
-        serde_json::from_value(name.into()).ok()
+        serde_json::from_value(name.into()).ok().filter(|kind| *kind != Self::Open)
     }
 }
 
@@ -96,10 +101,14 @@ pub(super) enum Query<'a> {
     Snapshot(Location, SnapshotOptions),
     FindGaps(&'a str),
     SpellUnits(UnitsOptions),
+    Open(OpenBody),
 }
 
 impl<'a> Query<'a> {
     pub fn parse(kind: QueryKind, body: &'a [u8]) -> Result<Self, Error> {
+        if kind == QueryKind::Open {
+            return parse(body).map(Self::Open);
+        }
         let QueryBody { source, dest, plan, options } = parse(body)?;
         let (plan, options) = (plan.map(RawValue::get), options.map_or("{}", RawValue::get));
         let options = options.as_bytes();
@@ -129,7 +138,7 @@ impl<'a> Query<'a> {
                 let fields = match kind {
                     QueryKind::Describe => "`source`",
                     QueryKind::Schema | QueryKind::Plan => "`source`, `plan`",
-                    QueryKind::Verify | QueryKind::Snapshot => "`dest`",
+                    QueryKind::Verify | QueryKind::Snapshot | QueryKind::Open => "`dest`",
                     QueryKind::FindGaps => "`plan`",
                     QueryKind::SpellUnits => "nothing",
                 };
@@ -172,6 +181,8 @@ pub(crate) enum QueryOutcome {
     TooLong(u64),
     /// Another call must bring the coordinator's answer to this.
     NeedsForecast(ForecastRequest),
+    /// The result that was asked for has been replaced.
+    Replaced(Failure),
 }
 
 impl Rpc for AnswerQuery {
@@ -219,15 +230,17 @@ impl AnswerQuery {
             let source = policy.permit_request(&caller, &source, &mut request, stores).await?;
             Ok::<_, Error>((source, request))
         };
-        // A user may look into a result if their job could read it.
         let result_at = async |dest: Location| {
-            let dest = policy.permit_read(&caller, &dest, stores).await?;
+            let (dest, _) = permit_reading(policy, &self.user, &dest, stores).await?;
             requester.check(&dest)?;
             Ok::<_, Error>(stores.destination(&dest)?)
         };
         Ok(match Query::parse(self.kind, &self.body)? {
             Query::Describe(source, options) => {
-                let source = policy.permit_read(&caller, &source, stores).await?;
+                let source = match policy.temporary(&caller, &source, stores).await? {
+                    Some(own) => own.dest().confined(),
+                    None => policy.permit_read(&caller, &source, stores).await?,
+                };
                 answer(&reporter.describe(&source, options).await?)
             }
             Query::Schema(source, plan, options) => {
@@ -257,6 +270,18 @@ impl AnswerQuery {
             Query::Snapshot(dest, SnapshotOptions { at, manifest }) => {
                 let dest = result_at(dest).await?;
                 answer(&reports::snapshot(&dest, at.as_deref(), manifest.as_deref()).await?)
+            }
+            Query::Open(OpenBody { dest, job, partial }) => {
+                let (dest, requester) =
+                    permit_reading(policy, &self.user, &dest.parse()?, stores).await?;
+                let max_unasked_bytes = self.max_answer_bytes / UNASKED_DIVISOR;
+                let request = OpenResult { dest, requester, job, partial, max_unasked_bytes };
+                match Box::pin(request.open(stores)).await {
+                    Ok(opened) => answer(&opened),
+                    Err(ReadError::Replaced(failure)) => QueryOutcome::Replaced(failure),
+                    Err(ReadError::Missing(failure)) => return Err(Error::Failed(failure)),
+                    Err(ReadError::Other(error)) => return Err(*error),
+                }
             }
             Query::FindGaps(seams) => answer(&reports::gaps(seams)?),
             Query::SpellUnits(UnitsOptions { units }) => answer(&reports::spelled_units(&units)),

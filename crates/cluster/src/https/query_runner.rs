@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use gridshift_failure::FailureKind;
 use gridshift_runtime::{Capacity, SandboxError};
+use http::StatusCode;
 use tokio::{sync::Semaphore, time::timeout};
 
 use super::{
@@ -98,6 +99,9 @@ impl QueryRunner {
                 }
                 Ok(QueryOutcome::NeedsForecast(question)) => {
                     query.forecast = Some(call.client.forecast(question).await?);
+                }
+                Ok(QueryOutcome::Replaced(failure)) => {
+                    return Err(Rejection::new(StatusCode::GONE, failure));
                 }
                 Err(PlanError::Unfinished(_)) => {}
                 Err(PlanError::Refused(refusal)) => return Err(Error::Refused(refusal).into()),

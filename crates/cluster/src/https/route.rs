@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, str::FromStr, time::Duration};
 use gridshift_failure::Message;
 use http::{Method, StatusCode, Uri};
 
-use super::{query::QueryKind, response::Rejection};
+use super::{query::QueryKind, response::Rejection, results::FileRequest};
 use crate::JobId;
 
 /// The longest that a call may wait for a job. Proxies commonly give up after a minute.
@@ -21,6 +21,10 @@ pub(super) enum Route {
     Attach(JobId),
     Watch { job: JobId, wait: Duration },
     Cancel { job: JobId, submission: Option<JobId> },
+    File(FileRequest),
+    Identify,
+    Delete,
+    Share,
 }
 
 impl Route {
@@ -47,6 +51,24 @@ impl Route {
             ["v1", "jobs", id, "attachments"] => {
                 only(Method::PUT).and(job_id(id).map(Self::Attach))?
             }
+            ["v1", "results", "file"] => {
+                only(Method::GET)?;
+                Self::File(FileRequest {
+                    dest: parameters.require("dest")?,
+                    version: parameters.require("version")?,
+                    key: parameters.require("key")?,
+                })
+            }
+            ["v1", "results", action] => {
+                let route = match action {
+                    "open" => Self::Query(QueryKind::Open),
+                    "identify" => Self::Identify,
+                    "delete" => Self::Delete,
+                    "share" => Self::Share,
+                    _ => return Err(no_route()),
+                };
+                only(Method::POST).map(|()| route)?
+            }
             _ => return Err(no_route()),
         };
         if parameters.0.is_empty() { Ok(route) } else { Err(invalid("a parameter is unknown")) }
@@ -72,6 +94,10 @@ impl Parameters {
     fn take<T: FromStr>(&mut self, name: &str) -> Result<Option<T>, Rejection> {
         let value = self.0.remove(name).map(|text| text.parse()).transpose();
         value.map_err(|_| invalid(format!("the parameter `{name}` is malformed")))
+    }
+
+    fn require<T: FromStr>(&mut self, name: &str) -> Result<T, Rejection> {
+        self.take(name)?.ok_or_else(|| invalid(format!("the parameter `{name}` is missing")))
     }
 
     fn wait(&mut self) -> Result<Duration, Rejection> {

@@ -10,6 +10,7 @@
 //!   ended/JOB          how it ended
 //!   declarations/N     the archives whose statistics are precomputed; the highest number counts
 //!   damaged/…          copies of records that could not be read
+//!   temporary/of-USER/ the results of remote clients' jobs that name no DEST
 //!   cache/KEY/         a result that is kept for reuse, and may be lost
 //! ```
 //!

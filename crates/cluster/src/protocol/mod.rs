@@ -14,7 +14,7 @@ use gridshift_failure::Failure;
 use gridshift_reuse::Declaration;
 use gridshift_runtime::{NodeId, Rpc};
 use gridshift_scheduler::{Forecast, ForecastRequest};
-use gridshift_storage::{DeclarationId, Deletion, Location, Reader, StoreId};
+use gridshift_storage::{DeclarationId, Deletion, Location, Reader, ResultVersion, StoreId};
 use gridshift_timing::TracePage;
 use serde::{Deserialize, Serialize};
 
@@ -121,14 +121,18 @@ pub(crate) struct Account {
 /// What a user can do to a result of theirs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ResultChange {
-    /// Changes nothing, and returns the id of the result's claim.
+    /// Changes nothing, and returns the result's newest version.
     Identify,
-    /// Deletes the result with this claim. So a call that is late, or is repeated to the next
-    /// coordinator, removes no later result.
-    Delete(Option<u64>),
-    /// Replaces the accounts that may read the result with this claim. The last field is the
+    /// Deletes the result.
+    Delete {
+        /// A call that is late, or is repeated to the next coordinator, removes no later version.
+        version: Option<ResultVersion>,
+        /// Whether the nodes take it off the groups above it, since the client cannot.
+        unlists: bool,
+    },
+    /// Replaces the accounts that may read the result with this version. The last field is the
     /// account of a token's holder, as in a submission.
-    Share(Option<u64>, Vec<Reader>, Option<u32>),
+    Share(Option<ResultVersion>, Vec<Reader>, Option<u32>),
     /// Gives the result with this claim another name in its folder, as an overwrite does.
     Rename {
         claim: u64,
@@ -171,8 +175,8 @@ pub(crate) enum ClientResponse {
     /// location by which the caller's job would read it.
     Precomputed(Option<Location>, Vec<Precomputed>),
     Deleted(Deletion),
-    /// The id of a result's claim, if there is a result.
-    Identified(Option<u64>),
+    /// A result's newest version, if there is a result.
+    Identified(Option<ResultVersion>),
     Forecast(Box<Forecast>),
     /// The submission can no longer run under its id. Send it again under a new one.
     Overtaken,

@@ -34,7 +34,10 @@ mod verify;
 
 use gridshift_storage::{BOOKKEEPING, Destination, Error, RepositoryFiles};
 
-pub use self::result::RunSnapshot;
+pub use self::{
+    listing::{ListedChunk, SnapshotListing},
+    result::RunSnapshot,
+};
 
 /// The branch that Gridshift commits to.
 const BRANCH: &str = "main";

@@ -77,8 +77,12 @@ impl JobRecord {
 
     /// All who have submitted the job, and have not withdrawn.
     pub fn wanted_by(&self) -> Vec<Subscriber> {
-        let (user, token_hash) = (self.user.clone(), self.token_hash.clone());
-        self.subscribers.all(Subscriber { user, token_hash, uid: self.uid })
+        self.subscribers.all(self.submitter())
+    }
+
+    /// Who has submitted the job first.
+    pub fn submitter(&self) -> Subscriber {
+        Subscriber { user: self.user.clone(), token_hash: self.token_hash.clone(), uid: self.uid }
     }
 
     /// The part of the job's status that is known without its plan.

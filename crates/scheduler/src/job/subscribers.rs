@@ -21,6 +21,13 @@ pub struct Subscriber {
     pub uid: Option<u32>,
 }
 
+impl Subscriber {
+    /// Whether the client has a token and no account, as over HTTPS.
+    pub fn is_remote(&self) -> bool {
+        self.token_hash.is_some() && self.uid.is_none()
+    }
+}
+
 /// The submissions that want one job. By default, that is only the one which started it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Subscribers {
@@ -56,6 +63,11 @@ impl Subscribers {
         }
         self.joined.get(&submission).is_some_and(|joined| caller.may_act_for(&joined.user))
             && self.joined.remove(&submission).is_some()
+    }
+
+    /// The ids of the later submissions.
+    pub fn joined(&self) -> impl Iterator<Item = JobId> {
+        self.joined.keys().copied()
     }
 
     /// Whether a later submission wants the job.

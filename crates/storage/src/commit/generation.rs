@@ -18,13 +18,18 @@ impl Destination {
     pub async fn claim_of(&self, job: u64) -> Result<Option<u64>> {
         let claim = self.claim_record().await?.filter(|claim| !claim.is_deleted);
         let Some(ClaimRecord { id, .. }) = claim else { return Ok(None) };
-        for generation in 0..u32::MAX {
+        Ok(self.generation_of(id, job, 0).await?.map(|_| id))
+    }
+
+    /// The first generation of the claim `id`, from `first` on, that `job` has taken.
+    pub(super) async fn generation_of(&self, id: u64, job: u64, first: u32) -> Result<Option<u32>> {
+        for generation in first..u32::MAX {
             match self
                 .client
                 .read(&layout::generation(id, generation), MAX_GENERATION_BYTES)
                 .await?
             {
-                Some(held) if held == envelope::encode(&job) => return Ok(Some(id)),
+                Some(held) if held == envelope::encode(&job) => return Ok(Some(generation)),
                 Some(_) => {}
                 None => break,
             }

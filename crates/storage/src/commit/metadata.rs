@@ -35,11 +35,11 @@ const RELEASE_ATTEMPTS: usize = 8;
 
 /// One item of the record of withheld documents. The Python package reads these too.
 #[derive(Serialize, Deserialize)]
-struct WithheldDocument {
-    key: String,
+pub(super) struct WithheldDocument {
+    pub key: String,
     /// The sub-shuffles that must be published first.
     awaits: Range<u64>,
-    text: String,
+    pub text: String,
 }
 
 impl Destination {

@@ -72,6 +72,7 @@ mod pending;
 pub(crate) mod privacy;
 pub(crate) mod probe;
 mod publish;
+mod reading;
 pub(crate) mod records;
 mod removal;
 mod rename;
@@ -105,6 +106,7 @@ pub use self::{
     edit::{EditBase, Patch},
     heads::{DisplacedHead, Head},
     masking::ReplacedFile,
+    reading::{FoundFile, Inventory, ResultVersion},
     records::{
         layout::{BOOKKEEPING, INTERMEDIATES, is_bookkeeping},
         limits::{ManifestLimits, RecordBudget},

@@ -14,6 +14,7 @@ use std::{
     io::{self, ErrorKind},
     os::unix::fs::{MetadataExt, PermissionsExt},
     path::Path,
+    process::Command,
 };
 
 use rustix::{
@@ -57,6 +58,22 @@ pub enum Reader {
     Group(u32),
     /// All accounts.
     Everyone,
+}
+
+impl Reader {
+    /// Looks up an account, `group:NAME` or `everyone` on this machine, unless it is an id. This blocks.
+    pub fn named(name: &str) -> Option<Self> {
+        let (database, name, reader): (_, _, fn(u32) -> Self) = match name.strip_prefix("group:") {
+            Some(group) => ("group", group, Self::Group),
+            None if name == "everyone" => return Some(Self::Everyone),
+            None => ("passwd", name, Self::User),
+        };
+        let look_up = || {
+            let entry = Command::new("getent").args([database, "--", name]).output().ok()?.stdout;
+            String::from_utf8_lossy(&entry).split(':').nth(2)?.parse().ok()
+        };
+        name.parse().ok().or_else(look_up).map(reader)
+    }
 }
 
 /// Whether a new result's folder is closed to the accounts that nobody has let in.
@@ -288,9 +305,9 @@ pub fn reset_readers(dest: &Path, granted: &Path, uid: Option<u32>) -> io::Resul
     add_reader(dest, granted, uid)
 }
 
-/// Like [`reset_readers`], for the operator's overwrite of a user's result. Those who may write it stay.
+/// Like [`reset_readers`], for an overwrite by somebody who names no account. Those who may write it stay.
 /// A result that was never private is left as it is.
-pub fn reset_readers_for_operator(dest: &Path) -> io::Result<()> {
+pub fn reset_readers_but_writers(dest: &Path) -> io::Result<()> {
     let folder = PathHandle::find(dest, "")?.open_folder()?;
     if !was_made_private(&folder)? {
         return Ok(());

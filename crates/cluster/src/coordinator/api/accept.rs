@@ -186,10 +186,7 @@ impl Acceptor {
         let plan = decode_plan(&plan, &submission, context.scope.host().stores())?;
         self.planner.quota().share_of(&caller).check(plan.memory_bytes)?;
         let (plan, request_hash) = (Arc::new(plan), format!("{hash:032x}"));
-        if submission.sink && plan.physical.has_intermediates() {
-            let problem = "--sink writes nothing, and a later stage of this plan reads what an earlier one writes";
-            return Err(Error::refused(FailureKind::InvalidRequest, problem));
-        }
+        check_sink(&submission, &plan)?;
         if !submission.sink {
             let stores = context.scope.host().stores();
             inputs::check_outside_sources(&submission, &real_dest, stores).await?;
@@ -217,6 +214,8 @@ impl Acceptor {
         let limits = OpenJobLimits { quota: self.planner.quota(), caller: &caller, users: &users };
         self.reserve(&limits, id, &user, plan.memory_bytes)?;
         check_capacity(context, &plan).await?;
+        let job = (&*user, &real_dest, &*plan, &metadata);
+        results::reserve_if_temporary(context, &self.directory, job).await?;
 
         let claim = if submission.sink {
             None
@@ -237,16 +236,16 @@ impl Acceptor {
                 }
             }
             if !look.findings().is_in_no_group {
-                self.prepare_groups_above(&submission).await?;
+                let remote = account.as_ref().filter(|_| subscriber.is_remote());
+                self.prepare_groups_above(&submission, (&dest, hash), remote).await?;
             }
             let (inode, claim) =
                 (admit_user().await?, self.claim(&dest, &look, (hash, mode), &metadata, id).await?);
             if account.is_some() && plan.physical.has_intermediates() {
                 dest.close_intermediates(claim).await?;
             }
-            let secret = [0; 2].map(|zero| {
-                if checked.is_confined() { context.scope.host().random() } else { zero }
-            });
+            let draw = || if checked.is_confined() { context.scope.host().random() } else { 0 };
+            let secret = [draw(), draw()];
             Some(Claim { job: Some(id.0), inode, secret, ..claim })
         };
         let term = context.lease.term();
@@ -273,14 +272,28 @@ impl Acceptor {
     }
 
     /// Makes sure that no group above DEST misdescribes what the job adds. An update is unlisted for its last
-    /// step, but with a token for all its time, since only the client may do that.
-    async fn prepare_groups_above(&self, submission: &Submission) -> Result<(), Error> {
+    /// step, but for all its time if only its client may do that. Only a remote client's `account` is given.
+    async fn prepare_groups_above(
+        &self,
+        submission: &Submission,
+        (dest, hash): (&Destination, u128),
+        account: Option<&(Location, Option<u32>)>,
+    ) -> Result<(), Error> {
+        let granted = account.map(|(folder, _)| folder);
+        // The nodes change no group for a DEST that the user will be refused.
+        match (granted, submission.mode) {
+            (None, _) => {}
+            (Some(_), WriteMode::Resume) => dest.check(hash).await?,
+            (Some(_), _) => dest.check_can_update().await?,
+        }
         let step = match submission.mode {
-            WriteMode::Update if submission.dest.is_confined() => ListingStep::Unlist,
+            WriteMode::Update if submission.dest.is_confined() && granted.is_none() => {
+                ListingStep::Unlist
+            }
             _ => ListingStep::UnlistIfOutdated,
         };
         let node = (self.context.scope.host(), &self.planner.sandbox);
-        change_listing(node, &submission.dest, step).await?.map_err(Error::Refused)
+        change_listing(node, (&submission.dest, granted), step).await?.map_err(Error::Refused)
     }
 
     /// Claims `dest` for the job `id`.
@@ -431,6 +444,15 @@ impl Acceptor {
         });
         is_idle == Some(true)
     }
+}
+
+/// Refuses to throw away what a later stage of `plan` must read.
+fn check_sink(submission: &Submission, plan: &JobPlan) -> Result<(), Error> {
+    if submission.sink && plan.physical.has_intermediates() {
+        let problem = "--sink writes nothing, and a later stage of this plan reads what an earlier one writes";
+        return Err(Error::refused(FailureKind::InvalidRequest, problem));
+    }
+    Ok(())
 }
 
 /// The policy binds only users, so one that cannot be read does not stop the operator.

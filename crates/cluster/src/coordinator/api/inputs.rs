@@ -6,7 +6,7 @@ use gridshift_failure::{Failure, FailureKind};
 use gridshift_scheduler::{Job, JobPlan};
 use gridshift_storage::{Error as StoreError, Location, StoreProvider};
 
-use crate::{Caller, Error, Policy, Submission, coordinator::context::CoordinatorContext};
+use crate::{Caller, Error, JobId, Policy, Submission, coordinator::context::CoordinatorContext};
 
 /// Refuses a DEST inside a source, where it could take the place of a chunk. A DEST that is a source
 /// already holds other data, and is refused for that.
@@ -83,8 +83,13 @@ pub(super) async fn check_is_unused(
         // A job that has ended since has lost its tables of references.
         let is_open = context.scheduler.read(|scheduler| scheduler.jobs().active(job).is_some());
         if is_open != Some(false) && read?.is_some() {
-            let refusal = format!("job {job} is using {dest}\n  Wait for it, or cancel it first.");
-            return Err(Error::refused(FailureKind::DestConflict, refusal));
+            return Err(in_use(job, dest));
         }
     }
+}
+
+/// The refusal to delete `dest` while `job` is open.
+pub(super) fn in_use(job: JobId, dest: &Location) -> Error {
+    let refusal = format!("job {job} is using {dest}\n  Wait for it, or cancel it first.");
+    Error::refused(FailureKind::DestConflict, refusal)
 }

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
 
 /// An async mutex for each key, which exists for as long as somebody holds or awaits it.
-pub(super) struct KeyedMutex<Key>(Mutex<BTreeMap<Key, Weak<tokio::sync::Mutex<()>>>>);
+pub(crate) struct KeyedMutex<Key>(Mutex<BTreeMap<Key, Weak<tokio::sync::Mutex<()>>>>);
 
 impl<Key: Ord + Clone> KeyedMutex<Key> {
     pub fn new() -> Self {

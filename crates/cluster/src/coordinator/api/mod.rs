@@ -27,6 +27,7 @@ use gridshift_scheduler::{EndReason, FaultLog, UserShare};
 use gridshift_storage::Location;
 use tokio::time::timeout;
 
+pub(super) use self::keyed_mutex::KeyedMutex;
 use self::{attachments::Attachments, submission::SubmitRequest, submit::SubmissionPipeline};
 use super::{
     context::CoordinatorContext,

@@ -11,7 +11,7 @@ use gridshift_formats::Repository;
 use gridshift_scheduler::JobPlan;
 use gridshift_storage::{
     Deletion, Destination, Error as StoreError, Location, Reader, Requester, ResultMetadata,
-    WriteMode,
+    ResultVersion, WriteMode,
     acl::{self, Privacy},
     panics,
 };
@@ -21,9 +21,10 @@ use crate::{
     Caller, Error, Policy, Submission,
     coordinator::{
         context::CoordinatorContext,
-        jobs::{Quota, forbidden_input},
+        jobs::{JobDirectory, Quota, forbidden_input},
     },
     protocol::{ClientResponse, ResultChange},
+    temporary::Temporary,
 };
 
 /// Makes `change` to the result at `dest`, whose links are resolved. The caller may write there, and
@@ -35,20 +36,25 @@ pub(super) async fn change(
     change: ResultChange,
     quota: Quota,
 ) -> Result<ClientResponse, Error> {
-    let (result, first_seen, owner) = own_result(context, (caller, policy), &dest).await?;
+    let version = match change {
+        ResultChange::Delete { version, .. } | ResultChange::Share(version, ..) => version,
+        ResultChange::Identify | ResultChange::Rename { .. } => None,
+    };
+    let (result, first_seen, owner) = own_result(context, (caller, policy), &dest, version).await?;
+    let claim = version.map(|version| version.claim);
     match change {
         ResultChange::Rename { claim, to, exchanges } => {
             let renaming = rename(context, (caller, policy), (&dest, claim), to, exchanges);
             renaming.await.map(ClientResponse::Renamed)
         }
-        ResultChange::Share(claim, readers, uid) => {
+        ResultChange::Share(_, readers, uid) => {
             // The operator's own result has no other user than the nodes' account.
             let is_operators = owner.as_deref() == Some(crate::auth::OPERATOR);
             let own_uid = is_operators.then(|| rustix::process::geteuid().as_raw());
             share(&result, claim, readers, uid.or(own_uid)).await
         }
         ResultChange::Identify => Ok(ClientResponse::Identified(first_seen)),
-        ResultChange::Delete(claim) => {
+        ResultChange::Delete { .. } => {
             super::inputs::check_is_unused(context, &dest).await?;
             if let Some(repository) = Repository::of(&result) {
                 repository.check_may_be_deleted().await?;
@@ -64,14 +70,55 @@ pub(super) async fn change(
     }
 }
 
-/// The result at `dest` with the id of its claim and its owner, unless `caller` may not change it.
-async fn own_result(
+/// If `dest` is a temporary result of `user`, reserves the space that their job may take there.
+pub(super) async fn reserve_if_temporary(
+    context: &CoordinatorContext,
+    directory: &JobDirectory,
+    (user, dest, plan, metadata): (&str, &Location, &JobPlan, &ResultMetadata),
+) -> Result<(), Error> {
+    let (cluster, stores) = (&context.store.location, context.scope.host().stores());
+    let Some(result) = Temporary::at(cluster, user, dest, stores).await? else { return Ok(()) };
+    let objects = metadata.objects.iter().map(|(_, bytes)| bytes.len() as u64);
+    let bytes = objects.fold(plan.physical.result_bytes(), u64::saturating_add);
+    Box::pin(context.temporary.reserve(context, directory, &result, bytes)).await
+}
+
+/// Makes `change` to a temporary `result`, which can only be deleted.
+pub(super) async fn change_temporary(
+    context: &CoordinatorContext,
+    directory: &JobDirectory,
+    result: &Temporary,
+    change: ResultChange,
+) -> Result<ClientResponse, Error> {
+    let job = result.job;
+    match change {
+        ResultChange::Identify => {
+            let version = context.destination(&result.dest().confined())?.newest_version().await?;
+            Ok(ClientResponse::Identified(version))
+        }
+        ResultChange::Delete { .. } => {
+            if directory.find(job).await?.is_some_and(|status| !status.state.has_ended()) {
+                return Err(super::inputs::in_use(job, &result.dest()));
+            }
+            context.temporary.remove(context, result).await.map(ClientResponse::Deleted)
+        }
+        ResultChange::Share(..) | ResultChange::Rename { .. } => {
+            let refusal = "a temporary result is only its user's\n  Store it with to_zarr.";
+            Err(Error::refused(FailureKind::InvalidRequest, refusal))
+        }
+    }
+}
+
+/// The result at `dest` with its newest version and its owner, unless `caller` may not change it, or it has
+/// been overwritten or updated since it was `seen`.
+pub(super) async fn own_result(
     context: &CoordinatorContext,
     (caller, policy): (&Caller, &Policy),
     dest: &Location,
-) -> Result<(Destination, Option<u64>, Option<String>), Error> {
+    seen: Option<ResultVersion>,
+) -> Result<(Destination, Option<ResultVersion>, Option<String>), Error> {
     let result = context.destination(&dest.clone().confined())?;
-    let first_seen = result.claim_id().await?;
+    let first_seen = result.newest_version().await?;
     let owner = result.owner().await?;
     if let Some(owner) = owner.as_deref().filter(|owner| !caller.may_act_for(owner)) {
         let refusal = format!("{dest} is {owner}'s, and only they may delete or share it");
@@ -83,6 +130,13 @@ async fn own_result(
              Ask the operator to delete or share it."
         );
         return Err(Error::refused(FailureKind::AccessDenied, refusal));
+    }
+    if first_seen.zip(seen).is_some_and(|(now, then)| now.follows(then)) {
+        let refusal = format!(
+            "{dest} was overwritten or updated meanwhile\n  That result is left as it is. Look at it \
+             before you run the same command again."
+        );
+        return Err(Error::refused(FailureKind::DestConflict, refusal));
     }
     Ok((result, first_seen, owner))
 }
@@ -105,7 +159,8 @@ async fn rename(
     };
     let target =
         policy.permit_write(caller, &parent.join(&to), context.scope.host().stores()).await?;
-    let (_, standing, _) = own_result(context, (caller, policy), &target).await?;
+    let (_, standing, _) = own_result(context, (caller, policy), &target, None).await?;
+    let standing = standing.map(|version| version.claim);
     if standing.is_some() != exchanges && standing != Some(claim) {
         return Ok(false);
     }
@@ -228,7 +283,12 @@ pub(super) async fn admit_user(
             return on_folder(location, move |folder| acl::inode_of(folder, &granted, Some(uid)))
                 .await;
         }
-        let admit = if mode == WriteMode::Recompute { acl::reset_readers } else { acl::add_reader };
+        // A remote client names no account, so its user's own is one of those that may write there.
+        if mode == WriteMode::Recompute && uid.is_none() {
+            on_folder(location, acl::reset_readers_but_writers).await?;
+        }
+        let resets = mode == WriteMode::Recompute && uid.is_some();
+        let admit = if resets { acl::reset_readers } else { acl::add_reader };
         return on_folder(location, move |folder| admit(folder, &granted, uid)).await;
     }
     let top = granted.clone();
@@ -286,7 +346,7 @@ pub(super) async fn close_if_anothers(
     if mode == WriteMode::Recompute
         || forbidden_input(context, policy, owner, plan).await?.is_some()
     {
-        on_folder(real_dest, acl::reset_readers_for_operator).await?;
+        on_folder(real_dest, acl::reset_readers_but_writers).await?;
     }
     Ok(())
 }

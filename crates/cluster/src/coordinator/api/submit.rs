@@ -91,9 +91,13 @@ impl SubmissionPipeline {
             // Access may have been lost while this waited.
             token.check().await?;
             let policy = load_policy(&this.context, &user).await?;
-            policy.permit_write(&user, &dest, context.scope.host().stores()).await?;
+            let stores = context.scope.host().stores();
+            policy.permit_write(&user, &dest, stores).await?;
+            if let Some(result) = policy.temporary(&user, &dest, stores).await? {
+                return results::change_temporary(context, &this.directory, &result, change).await;
+            }
             // Only a job's plan tells whether it reads this result.
-            if matches!(change, ResultChange::Delete(_)) && !this.directory.has_all_plans() {
+            if matches!(change, ResultChange::Delete { .. }) && !this.directory.has_all_plans() {
                 return Err(Error::Overloaded);
             }
             let quota = this.planner.quota();
@@ -101,8 +105,14 @@ impl SubmissionPipeline {
             let listed = if user == Caller::Operator { &spelled } else { &probed };
             let (node, deletes) = (
                 (context.scope.host(), &this.planner.sandbox),
-                matches!(change, ResultChange::Delete(_)),
+                matches!(change, ResultChange::Delete { .. }),
             );
+            let mut granted = None;
+            if let ResultChange::Delete { version, unlists: true } = change {
+                results::own_result(context, (&user, &policy), &dest, version).await?;
+                granted = policy.grant_for(&user, &dest);
+            }
+            let listed = (listed, granted);
             let changing = Box::pin(async {
                 if deletes {
                     change_listing(node, listed, ListingStep::Unlist)
@@ -158,8 +168,8 @@ impl SubmissionPipeline {
         }
         check_location_lengths(&caller, submission)?;
         self.planner.quota().share_of(&caller).check(submission.request.memory_bytes())?;
-        let is_known = self.directory.find(id).map_ok(|job| job.is_some());
-        let (policy, is_known) = futures::join!(load_policy(&self.context, &caller), is_known);
+        let (policy, known) =
+            futures::join!(load_policy(&self.context, &caller), self.directory.job_of(id));
         let policy = policy?;
         policy.permit_functions(&caller, &submission.request)?;
         let stores = self.context.scope.host().stores();
@@ -168,10 +178,17 @@ impl SubmissionPipeline {
         policy.permit_other_sources(&caller, &mut submission.request, stores).await?;
         *replaced = inputs::permit_replacing(&policy, &caller, replaced, stores).await?;
         replaced.extend((submission.mode != WriteMode::Resume).then(|| real_dest.clone()));
-        if is_known? {
-            return unsaved::check_not_taken_back(&self.context, id)
-                .await
-                .map(|()| Acceptance::Job(id));
+        let temporary = policy.temporary(&caller, &real_dest, stores).await?;
+        if temporary
+            .as_ref()
+            .is_some_and(|own| own.job != id || submission.mode != WriteMode::Resume)
+        {
+            let refusal = "a temporary result is written once, by the job that it is named after";
+            return Err(Error::refused(FailureKind::InvalidRequest, refusal));
+        }
+        if let Some(job) = known? {
+            let checked = unsaved::check_not_taken_back(&self.context, id).await;
+            return checked.map(|()| Acceptance::Job(job));
         }
         let locations = [source.clone(), dest.clone()];
         let dest_lock = self.dest_locks.lock(&real_dest);
@@ -185,6 +202,11 @@ impl SubmissionPipeline {
         self.acceptor.release(id);
         if let Some(error) = job.as_ref().err().filter(|error| !error.is_refusal()) {
             self.context.hand_over_if_lacking(needs.after(error), user.as_deref(), Some(id)).await;
+        }
+        if let (Some(result), Err(_)) = (&temporary, &job) {
+            // A later coordinator may have accepted the same submission.
+            self.context.retry(|| self.context.lease.confirm()).await;
+            Box::pin(self.context.temporary.remove(&self.context, result)).await.ok();
         }
         job
     }

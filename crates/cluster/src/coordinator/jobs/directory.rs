@@ -6,6 +6,7 @@ use std::{
     sync::Arc,
 };
 
+use gridshift_scheduler::Job;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -77,6 +78,18 @@ impl JobDirectory {
         match ended.or(open).or(unloaded) {
             Some(status) => Ok(Some(status)),
             None => records::read_ending(&self.context.store, id).await,
+        }
+    }
+
+    /// The job that the submission `id` has started or joined, as far as that is still known.
+    pub async fn job_of(&self, id: JobId) -> Result<Option<JobId>, Error> {
+        let joined = self.context.scheduler.read(|scheduler| {
+            let mut records = scheduler.jobs().iter().map(Job::record);
+            Some(records.find(|record| record.subscribers.joined().any(|own| own == id))?.id)
+        });
+        match joined.flatten() {
+            Some(job) => Ok(Some(job)),
+            None => Ok(self.find(id).await?.map(|status| status.id)),
         }
     }
 

@@ -28,7 +28,7 @@ use tokio::{
 use super::{
     FinalCheck, FindExtensions, JobDirectory, change_listing, publication,
     records::{self, ClaimedDest},
-    reference_tables, unfenced,
+    reference_tables, remote, unfenced,
 };
 use crate::{
     JobId, JobState, JobStatus, coordinator::context::CoordinatorContext, election::StoreAccess,
@@ -145,8 +145,16 @@ impl Finalizer {
         (self.on_job_end)(&job.output());
         // A save that is still under way would bring the record back after its removal.
         let _no_save = job.save_lock().lock_owned().await;
+        let write_joined = || records::write_joined_endings(&self.context.store, record, &status);
+        self.context.retry(write_joined).await;
+        if is_complete {
+            Box::pin(remote::renew_temporary(&self.context, &job)).await;
+        }
         self.record_ending(status).await;
         self.context.scheduler.update(|scheduler, _| scheduler.on_finalized(id));
+        if !is_complete {
+            Box::pin(remote::discard_temporary(&self.context, &self.directory, record)).await;
+        }
         if job.plan().has_tables() {
             reference_tables::remove_ended(&self.context.store, id).await;
         }
@@ -156,7 +164,8 @@ impl Finalizer {
     async fn change_listing(&self, job: &Job, step: ListingStep) -> Result<(), Failure> {
         let Some(claimed) = ClaimedDest::of(job.record()) else { return Ok(()) };
         let node = (self.context.scope.host(), &self.final_check.planner.sandbox);
-        let change = || change_listing(node, &claimed.dest, step);
+        let granted = remote::grant(&self.context, job.record()).await;
+        let change = || change_listing(node, (&claimed.dest, granted.as_ref()), step);
         // A result that is complete does not wait for this.
         let patience = if step == ListingStep::List { Duration::ZERO } else { OUTAGE_PATIENCE };
         let changed = Box::pin(self.outlast_outage((job.id(), &claimed), patience, change)).await;

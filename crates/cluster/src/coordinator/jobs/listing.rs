@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 pub(crate) struct ChangeListing {
     dest: Location,
     step: ListingStep,
+    /// See [`GroupsAbove::writing_within`].
+    granted: Option<Location>,
 }
 
 impl Rpc for ChangeListing {
@@ -24,7 +26,10 @@ impl SandboxCall for ChangeListing {
     }
 
     async fn execute(&self, stores: &dyn StoreProvider) -> Self::Response {
-        let take = async { GroupsAbove::find(stores, &self.dest).await?.take(self.step).await };
+        let take = async {
+            let groups = GroupsAbove::find(stores, &self.dest).await?;
+            groups.writing_within(self.granted.clone()).take(self.step).await
+        };
         Box::pin(take).await.map(drop).map_err(|error| Failure::from(&error))
     }
 
@@ -34,11 +39,12 @@ impl SandboxCall for ChangeListing {
 }
 
 /// Takes `step` in the groups above `dest`. Most results lie in no group, and need no subprocess.
+/// For a remote client, which cannot do that itself, the nodes write in the folder that it is `granted`.
 ///
 /// The outer error is that of a store which cannot be reached, and may pass.
 pub(crate) async fn change_listing(
     (host, sandbox): (&dyn Host, &Sandbox),
-    dest: &Location,
+    (dest, granted): (&Location, Option<&Location>),
     step: ListingStep,
 ) -> gridshift_storage::Result<Result<(), Failure>> {
     if Box::pin(GroupsAbove::find(host.stores(), dest)).await?.is_empty() {
@@ -51,6 +57,6 @@ pub(crate) async fn change_listing(
         );
         Err(Failure::new(FailureKind::InsufficientResources, problem).about(dest))
     };
-    let call = ChangeListing { dest: dest.clone(), step };
+    let call = ChangeListing { dest: dest.clone(), step, granted: granted.cloned() };
     Ok(Box::pin(sandbox.run(host, &call)).await.unwrap_or_else(failed))
 }

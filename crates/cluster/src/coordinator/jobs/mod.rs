@@ -21,6 +21,7 @@ mod quota;
 pub(crate) mod records;
 mod recovery;
 pub(crate) mod reference_tables;
+mod remote;
 mod shared_steps;
 mod unfenced;
 mod unloaded;

@@ -17,7 +17,7 @@ use gridshift_events::Event;
 use gridshift_failure::{Failure, FailureKind};
 use gridshift_formats::{
     AlsoRead, Catalog, CatalogQuery, ChunkLookups, Error as FormatError, InputSearch,
-    PlannedResult, SourceError, open_catalog, request_hash, result_metadata,
+    PlannedResult, SourceError, metadata_format, open_catalog, request_hash, result_metadata,
 };
 use gridshift_plan::{LogicalPlan, PhysicalPlan};
 use gridshift_runtime::{Host, Rpc, Sandbox, SandboxCall, SandboxError, subprocess::TimedOut};
@@ -286,6 +286,11 @@ impl PlanRequest {
         // The coordinator says better why a result cannot be updated from itself.
         let updates = self.mode == WriteMode::Update && self.dest != self.source;
         let dest = updates.then(|| stores.destination(&self.dest)).transpose()?;
+        if self.mode == WriteMode::Recompute && !self.dest.is_repository() {
+            // What another program has added would stay, under the labels of the new result.
+            let base = stores.destination(&self.dest)?.update_base(metadata_format()).await?;
+            metadata.checked_base = Some(base.checked());
+        }
         let planned =
             PlannedResult { catalog, request, plan, access, tables, allows_loss: self.allows_loss };
         Ok(planned.record_provenance(stores, metadata, dest.as_ref(), lookups.clone()).await?)

@@ -265,6 +265,21 @@ pub(crate) async fn write_ending(
     store.create(&format!("ended/{}", status.id), status).await
 }
 
+/// Records the final `status` of an update or an overwrite also under the ids of the submissions that have
+/// joined it. A late repeat of one would otherwise run as a new job, and replace a later result.
+pub(crate) async fn write_joined_endings(
+    store: &MetaStore,
+    record: &JobRecord,
+    status: &JobStatus,
+) -> Result<(), Error> {
+    if record.submission.mode == WriteMode::Resume {
+        return Ok(());
+    }
+    let keys: Vec<_> = record.subscribers.joined().map(|id| format!("ended/{id}")).collect();
+    let writes = keys.iter().map(|key| store.try_create(key, status));
+    futures::future::try_join_all(writes).await.map(drop)
+}
+
 /// Removes the record of a job whose ending is recorded. No job gets that id again, so the removal may
 /// arrive at any time.
 pub(crate) async fn remove_job(store: &MetaStore, job: JobId) {

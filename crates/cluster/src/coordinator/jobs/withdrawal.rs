@@ -125,7 +125,9 @@ impl WithdrawalWatch {
             return Ok(Some("run functions".into()));
         }
         let dest = record.real_dest.as_ref().unwrap_or(&submission.dest);
-        if policy.grant_for(&caller, dest).is_none() {
+        if policy.grant_for(&caller, dest).is_none()
+            && self.context.temporary_of(&record).await?.is_none()
+        {
             return Ok(Some(format!("write to {dest}")));
         }
         let requester = policy.requester(&subscriber.user, subscriber.uid, None);

@@ -41,6 +41,8 @@ struct Holder {
 pub struct GroupsAbove {
     dest: Destination,
     holders: Vec<Holder>,
+    /// See [`Self::writing_within`].
+    granted: Option<Location>,
 }
 
 impl GroupsAbove {
@@ -49,7 +51,8 @@ impl GroupsAbove {
 
     /// Finds the groups above `dest`, and parses no document. A folder that may not be read is taken for no group.
     pub async fn find(stores: &dyn StoreProvider, dest: &Location) -> Result<Self> {
-        let mut found = Self { dest: stores.destination(dest)?, holders: Vec::new() };
+        let mut found =
+            Self { dest: stores.destination(dest)?, holders: Vec::new(), granted: None };
         if dest.is_repository() {
             return Ok(found);
         }
@@ -79,6 +82,13 @@ impl GroupsAbove {
         Ok(())
     }
 
+    /// For a user who cannot take the steps themselves: takes them in the groups that lie in the folder
+    /// which they are `granted`, and fails for a group that cannot be read.
+    #[must_use]
+    pub fn writing_within(self, granted: Option<Location>) -> Self {
+        Self { granted, ..self }
+    }
+
     /// Whether DEST is a store of its own.
     pub fn is_empty(&self) -> bool {
         self.holders.is_empty()
@@ -96,11 +106,11 @@ impl GroupsAbove {
 
     /// Takes `step` in each group, and returns whether that has changed any. Nothing is written for a
     /// [confined](Location::is_confined) DEST, whose user may have no rights above it: there a step that is
-    /// needed fails.
+    /// needed fails, unless the group is [granted](Self::writing_within).
     pub async fn take(&self, step: ListingStep) -> Result<bool> {
         let (mut has_changed, mut first_error) = (false, None);
         for holder in &self.holders {
-            match Box::pin(holder.take(step, &self.dest)).await {
+            match Box::pin(holder.take(step, &self.dest, self.granted.as_ref())).await {
                 Ok(is_changed) => has_changed |= is_changed,
                 Err(error) if error.is_transient() => return Err(error),
                 Err(error) => drop(first_error.get_or_insert(self.failure(step, holder, &error))),
@@ -136,11 +146,20 @@ impl Holder {
         }
     }
 
-    async fn take(&self, step: ListingStep, dest: &Destination) -> Result<bool> {
+    async fn take(
+        &self,
+        step: ListingStep,
+        dest: &Destination,
+        granted: Option<&Location>,
+    ) -> Result<bool> {
+        if granted.is_some() {
+            self.root.document(self.format.key()).await?;
+        }
         if !self.needs(step, dest).await? {
             return Ok(false);
         }
-        if dest.location().is_confined() {
+        let is_granted = granted.is_some_and(|folder| self.root.location().is_within(folder));
+        if dest.location().is_confined() && !is_granted {
             let problem = "is not written for the holder of a token".into();
             return Err(Error::Occupied { dest: self.root.location().clone(), problem });
         }
