@@ -341,7 +341,7 @@ $(RECENT)/.synced: pyproject.toml uv.lock | $(UV)
 	PATH="$$PATH$(PYENV_PATH)" $(call sync,$(RECENT)) --group test --python '>=3.12'
 	touch $@
 
-# To renew the list: uv pip compile pyproject.toml - --universal --no-header --no-annotate, with those three on stdin.
+# To renew the list: uv pip compile pyproject.toml - --universal --no-header --no-annotate, with those four on stdin.
 $(SCIENCE)/.synced: tests/functions/science.txt .venv/.synced
 	$(UV) venv --quiet --clear --python .venv/bin/python $(SCIENCE)
 	$(UV) pip install --quiet --python $(SCIENCE)/bin/python --requirement $<

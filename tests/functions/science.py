@@ -75,6 +75,14 @@ def indices(ds, module):
     return ds.tas.chunk(lat=3, lon=4).map_blocks(versioned(compute, module), template=template)
 
 
+def spells(ds, module):
+    """The trial does not compile xclim's kernels, and the nodes do."""
+    count = versioned(xclim.atmos.cold_spell_frequency, module)
+    if module is xr:
+        return count(ds.tas, thresh="8 degC", window=3)
+    return gridshift.apply(count, ds.tas, thresh="8 degC", window=3, along="time")
+
+
 case, source, dest, cluster = sys.argv[1:]
 job = globals()[case](gridshift.source(source), gridshift).submit(dest, cluster=cluster)
 found, expected = job.result(), globals()[case](xr.open_zarr(source, chunks=None).load(), xr)
@@ -82,5 +90,7 @@ for name, array in (
     expected.to_dataset() if isinstance(expected, xr.DataArray) else expected
 ).items():
     xr.testing.assert_allclose(found[name], array, rtol=1e-12, atol=1e-12)
-    assert found[name].attrs.get("units") == (array.units if case == "indices" else None)
+    assert found[name].attrs.get("units") == (
+        array.units if case in ("indices", "spells") else None
+    )
 print(job.status().sub_shuffles - job.status().sub_shuffles_reused)

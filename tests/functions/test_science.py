@@ -12,11 +12,14 @@ import pytest
 import xarray as xr
 
 from support import BINARY, ROOT
+from support.pages import check_page
 
 PYTHON = ROOT / ".tools/science/bin/python"
 
 
-@pytest.mark.parametrize("case", ["extreme_values", "skewness", "jit", "gufunc", "indices"])
+@pytest.mark.parametrize(
+    "case", ["extreme_values", "skewness", "jit", "gufunc", "indices", "spells"]
+)
 def test_it_equals_xarray_and_resumes(case, new_cluster, tmp_path):
     if not PYTHON.exists():
         pytest.skip("run `make .tools/science/.synced`")
@@ -34,5 +37,20 @@ def test_it_equals_xarray_and_resumes(case, new_cluster, tmp_path):
         return int(subprocess.check_output(command, env=os.environ | env))
 
     assert sub_shuffles_run() > 0
-    if case in ("jit", "gufunc", "indices"):  # These pickle objects that differ in each process.
+    if case in (
+        "jit",
+        "gufunc",
+        "indices",
+        "spells",
+    ):  # These pickle objects that differ in each process.
         assert sub_shuffles_run() == 0
+
+
+def test_the_examples_of_xclim_and_xsdba_run(tmp_path, monkeypatch):
+    if not PYTHON.exists():
+        pytest.skip("run `make .tools/science/.synced`")
+    monkeypatch.setenv("PYTHONPATH", str(ROOT / "python"))
+    page = (ROOT / "docs/functions.md").read_text().partition("\n## ")[0]
+
+    assert page.count("```py\n") == 2
+    check_page(page.replace("```py\n", "```python\n"), tmp_path, PYTHON)

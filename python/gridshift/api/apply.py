@@ -5,6 +5,7 @@ from __future__ import annotations
 import functools
 import math
 from collections.abc import Callable, Collection, Iterable, Sequence
+from dataclasses import replace
 from types import EllipsisType
 from typing import Any
 
@@ -21,6 +22,8 @@ from gridshift.udf.adapters import replaced
 from gridshift.udf.function import Function, function
 from gridshift.udf.stand_ins import Sample
 
+_BLOCK_ELEMENTS = 1 << 22
+"""xclim takes 0.1 s for any call, and ten times that for so many elements (journal 4402)."""
 _MAX_CELL_ELEMENTS = 1 << 27
 """The most elements of an argument that a function may need at once."""
 _MAX_SAMPLE_ELEMENTS = 1 << 23
@@ -49,7 +52,7 @@ def apply(
         have different labels along them, and the result any. `func` must keep all other dimensions,
         and treat each of their cells by itself.
     """
-    return applied(function(func), args, kwargs, along)
+    return applied(replace(function(func), block_elements=_BLOCK_ELEMENTS), args, kwargs, along)
 
 
 def applied(

@@ -77,6 +77,8 @@ class Function:
     timeout_s: float = 3600
     dtype: DTypeLike | None = None
     per_cell: bool = False
+    block_elements: int | None = None
+    """The most elements of all arguments in one call. None leaves that to the engine."""
     _held: list[tuple[Any, bool]] = field(
         default_factory=list, init=False, repr=False, compare=False
     )
@@ -149,6 +151,7 @@ class Function:
             "python": sys.executable,
             "memory_bytes": memory_bytes,
             "bytes_per_element": bytes_per_element,
+            "block_elements": self.block_elements,
             "timeout_s": math.ceil(min(self.timeout_s, 2**31)),
         }
 
