@@ -129,6 +129,9 @@ CALLS = {
     "dates": lambda apply, obs, _: apply(
         lambda x: x.where(x.lat > 42).idxmax("time"), obs.t, along="time"
     ),
+    "durations": lambda apply, obs, _: apply(
+        lambda x: x.idxmax("time") - x.idxmin("time"), obs.t, along="time"
+    ),
     "no dimensions": lambda apply, obs, _: apply(lambda x: x * 2, obs.t.max(), along=[]),
     "stacked cells": lambda apply, obs, _: apply(
         lambda x: x.diff("time") * x.lat, obs.t.stack(cell=[*GRID]), along="time"
@@ -242,6 +245,8 @@ def test_a_block_that_is_unlike_the_trial_fails_the_job(change, words, obs, clus
         (lambda x: x.sortby("lat"), "labels or the length of lat"),
         (lambda x: x - x.mean(), "depends on the other cells"),
         (lambda x: x.cumsum("lat"), "depends on the other cells"),
+        (lambda x: x.shift(lon=-1), "depends on the other cells"),
+        (lambda x: x * x.lat / x.lat.mean(), "depends on the other cells"),
         (lambda x: x.where(x > 290, drop=True), "the values or the block decide"),
         (lambda x: x.sortby(x.mean(["lat", "lon"])), "its labels along time"),
         (lambda x: x.sel(time="1850"), r"(?s)fails on stand-in values.*KeyError.*1850"),
@@ -292,3 +297,20 @@ def test_an_accessor_reaches_the_nodes(obs, request):
     request.addfinalizer(lambda: delattr(xr.DataArray, "peaks"))
     found = gridshift.apply(lambda x: x.peaks.highest, obs.t, along="time")
     xr.testing.assert_equal(found.compute(), obs.t.max("time").compute())
+
+
+def test_a_dataset_comes_with_its_bounds_and_its_grid_mapping(tmp_path):
+    def per_width(ds):
+        return ds.x / ds.cell_bounds.diff("side").squeeze("side") * ds.crs.earth_radius
+
+    data = xr.Dataset(
+        {
+            "x": (("time", "cell"), np.ones((2, 3)), {"grid_mapping": "crs"}),
+            "cell_bounds": (("cell", "side"), [[0.0, 1], [1, 3], [3, 7]]),
+            "crs": ((), 0, {"earth_radius": 6.0}),
+        },
+        {"cell": ("cell", [0.5, 2, 5], {"bounds": "cell_bounds"})},
+    )
+    data.to_zarr(tmp_path / "in")
+    lazy = gridshift.apply(per_width, gridshift.source(tmp_path / "in").chunk(cell=2), along=[])
+    xr.testing.assert_equal(lazy.compute(), per_width(data))

@@ -126,7 +126,11 @@ class Arguments:
         labels = template.coords.to_dataset().drop_encoding()
         labels = value._with_stacked_indexes(labels, labels.dims)
         labels.attrs = template.attrs if is_dataset else {}
-        return blocks.Skeleton(labels, variables, is_dataset)
+        every = value._describe().companions.items() if is_dataset else ()
+        companions = {name: own.variable.compute().drop_encoding() for name, own in every}
+        return blocks.Skeleton(
+            labels.assign_coords(companions), variables, is_dataset, [*companions]
+        )
 
     def stand_ins(self, have_units: bool = False) -> list[Argument]:
         """What a trial knows of each array. A function that sees units may check the values."""

@@ -48,6 +48,13 @@ class Inference:
         """The attributes that each array must have in every block."""
         self.parts: list[Attributes] = []
         """The attributes of each DataArray or Dataset."""
+        if lacking := [
+            dim for dim in self._cells if all(dim not in own.dims for own in outcome.results)
+        ]:
+            raise RequestRefused(
+                f"the result of {name} lacks {lacking}, of which it gets only some cells\n"
+                "  Add the dimensions that it works along to `along`."
+            )
         others = outcome.elsewhere or outcome.results
         if [arrays_of(part).keys() for part in outcome.results] != [
             arrays_of(part).keys() for part in others
@@ -59,13 +66,6 @@ class Inference:
             self.parts.append(self._attributes(part, other))
             for key, array in arrays_of(part).items():
                 self._add((place, key), array, arrays_of(other)[key])
-        if lacking := [
-            dim for dim in self._cells if all(dim not in own.dims for own in self.arrays.values())
-        ]:
-            raise RequestRefused(
-                f"the result of {name} lacks {lacking}, of which it gets only some cells\n"
-                "  Add the dimensions that it works along to `along`."
-            )
         if self._lost:
             warnings.warn(
                 f"leaving out the function's coordinates {sorted(self._lost)}, which depend on the "

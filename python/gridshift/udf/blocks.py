@@ -22,8 +22,11 @@ from gridshift.udf.quantities import DESCRIPTIONS, Inherited, as_inherited
 
 Part = xr.DataArray | xr.Dataset
 """What a function returns, or one item of the tuple that it returns."""
-_EPOCH = np.datetime64("1970-01-01", "us")
-_CODING_OF_DATES = {"units": "microseconds since 1970-01-01", "calendar": "proleptic_gregorian"}
+_CODING_OF_TIMES = {
+    "M": {"units": "microseconds since 1970-01-01", "calendar": "proleptic_gregorian"},
+    "m": {"units": "microseconds", "dtype": "timedelta64[ns]"},
+}
+"""By NumPy's kind, the attributes with which dates and durations are stored as numbers."""
 
 
 class Skeleton(NamedTuple):
@@ -35,6 +38,8 @@ class Skeleton(NamedTuple):
     """By name: the place among the arguments, the dimensions, their names in the plan, and the
     attributes."""
     is_dataset: bool
+    companions: Collection[Hashable] = ()
+    """The bounds and grid mappings among the coordinates. A result has those of its input."""
 
     def filled(self, arguments: Sequence[np.ndarray], region: Region, cuts: Region) -> Part:
         labels = self.coordinates.isel(cuts, missing_dims="ignore").copy(deep=True)
@@ -74,10 +79,11 @@ def call(
     the descriptions of its arguments do not count as stated. The result is a tuple only if the
     function has returned one.
     """
-    cuts = {dim: region[dim] for dim in cut}
+    cuts, companions = {dim: region[dim] for dim in cut}, set[Hashable]()
 
     def passed(value: Any) -> Any:
         if isinstance(value, Skeleton):
+            companions.update(value.companions)
             value = value.filled(arguments, region, cuts)
         elif isinstance(value, xr.DataArray | xr.Dataset | xr.Variable):
             value = value.isel(cuts, missing_dims="ignore").copy(deep=True)
@@ -90,7 +96,7 @@ def call(
     for part in parts:
         if not isinstance(part, xr.DataArray | xr.Dataset):
             raise TypeError(f"it returned a {type(part).__name__}, not a DataArray or a Dataset")
-    plain = [*map(_plain, parts)]
+    plain = [_plain(part.drop_vars(companions & part.coords.keys())) for part in parts]
     return tuple(plain) if isinstance(returned, tuple) else plain
 
 
@@ -113,9 +119,10 @@ def _plain(part: Part) -> Part:
             array.attrs["units"], array.data = str(array.data.units), array.data.magnitude
         if not isinstance(array.data, np.ndarray):
             array.data = array.values
-        if array.dtype.kind == "M":
-            array.data = (array.data.astype("datetime64[us]") - _EPOCH) / np.timedelta64(1, "us")
-            array.attrs = array.attrs | _CODING_OF_DATES
+        if coding := _CODING_OF_TIMES.get(array.dtype.kind):
+            since = np.zeros((), f"{array.dtype.kind}8[us]")
+            array.data = (array.data.astype(since.dtype) - since) / np.timedelta64(1, "us")
+            array.attrs = array.attrs | coding
     for holder in (part, *arrays_of(part).values(), *part.coords.values()):
         stated = {key: own for key, own in holder.attrs.items() if not isinstance(own, Inherited)}
         holder.attrs, holder.encoding = plain_attributes(stated, keeps_time=True), {}

@@ -41,8 +41,6 @@ _KINDS: tuple[Callable[[np.ndarray, np.ndarray], np.ndarray], ...] = (
 """The values to try in turn, from random ones in the usual range and random fractions."""
 _TOLERANCE = 1e-4
 """A solver may go on until all cells of its block have converged, which changes late digits."""
-_ROUNDING = 1e-7
-"""The share of an array's largest value by which a sum in another order may differ."""
 
 
 class Argument(NamedTuple):
@@ -81,13 +79,18 @@ class Sample(NamedTuple):
         arrays, region = alone.block(kind, seed=1)
         return arrays, region | {dim: slice(size - 1, size) for dim, size in self.cells.items()}
 
-    def with_other_neighbours(self, kind: int) -> Block:
-        """The first block, in which only the last cell has the same values as before."""
+    def overlapping(self, kind: int) -> tuple[Block, dict[str, int]]:
+        """A block that shares only the last cell of the first one, and that cell's place in it.
+
+        It has the same shape, since a sum's rounding depends on that.
+        """
         (before, region), (arrays, _) = self.block(kind), self.block(kind, seed=2)
-        last = (*(-1 if dim in self.cells else slice(None) for dim in self.sizes), ...)
+        moved = [dim for dim, size in self.cells.items() if size > 2]
+        places = dict.fromkeys(self.cells, -1) | dict.fromkeys(moved, 0)
         for old, new in zip(before, arrays, strict=True):
-            new[last] = old[last]
-        return arrays, region
+            last = (-1 if dim in places else slice(None) for dim in self.sizes)
+            new[(*(places.get(dim, slice(None)) for dim in self.sizes), ...)] = old[(*last, ...)]
+        return (arrays, region | dict.fromkeys(moved, slice(1, 3))), places
 
 
 class Outcome(NamedTuple):
@@ -126,12 +129,10 @@ def on_other_cells(adapter: Adapter, sample: Sample) -> Outcome:
         outcome = outcome._replace(elsewhere=adapter(*sample.last_cell(outcome.kind)))
     if any(sample.sizes[dim] > 1 for dim in sample.cells):
         with contextlib.suppress(Exception):
-            changed = adapter(*sample.with_other_neighbours(outcome.kind))
-            last = dict.fromkeys(sample.cells, -1)
-            before, after = (
-                [part.isel(last, missing_dims="ignore") for part in results]
-                for results in (outcome.results, changed)
-            )
+            block, places = sample.overlapping(outcome.kind)
+            last = dict.fromkeys(places, -1)
+            before = [part.isel(last, missing_dims="ignore") for part in outcome.results]
+            after = [part.isel(places, missing_dims="ignore") for part in adapter(*block)]
             if not are_close(before, after, _TOLERANCE):
                 outcome = outcome._replace(mixes_cells=not _is_random(adapter, sample, outcome))
     return outcome
@@ -147,8 +148,8 @@ def are_close(ours: Sequence[Any], theirs: Sequence[Any], tolerance: float) -> b
     if [array.shape for array in arrays] != [array.shape for array in others]:
         return False
     for array, other in zip(arrays, others, strict=True):
-        rounding = _ROUNDING * np.abs(array[np.isfinite(array)]).max(initial=0)
-        if not np.allclose(array, other, tolerance, tolerance and rounding, equal_nan=True):
+        largest = np.abs(array[np.isfinite(array)]).max(initial=0)
+        if not np.allclose(array, other, tolerance, tolerance * largest / 10, equal_nan=True):
             return False
     return True
 
