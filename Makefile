@@ -43,7 +43,7 @@ PYTEST = OPENBLAS_THREAD_TIMEOUT=4 $(1)/bin/pytest -q --dist worksteal --times=$
 # The newest xarray and zarr need Python 3.12 or newer, so the tests that compare with them get an
 # environment of their own. uv takes such a Python from the PATH or from pyenv, or downloads one.
 RECENT := .tools/recent
-# SciPy, numba and xclim, for users' functions. Numba holds NumPy back, and xclim brings packages that change xarray's results.
+# SciPy, numba, xclim and xsdba 0.8 or later, for users' functions. Numba holds NumPy back, and xclim brings packages that change xarray's results.
 SCIENCE := .tools/science
 DIFFERENTIAL_TESTS := tests/api tests/formats tests/results
 # These run in both environments, since the Python package supports the older xarray and zarr too.

@@ -22,11 +22,8 @@ from gridshift.udf.quantities import DESCRIPTIONS, Inherited, as_inherited
 
 Part = xr.DataArray | xr.Dataset
 """What a function returns, or one item of the tuple that it returns."""
-_CODING_OF_TIMES = {
-    "M": {"units": "microseconds since 1970-01-01", "calendar": "proleptic_gregorian"},
-    "m": {"units": "microseconds", "dtype": "timedelta64[ns]"},
-}
-"""By NumPy's kind, the attributes with which dates and durations are stored as numbers."""
+_EPOCH = np.datetime64("1970-01-01", "us")
+_CODING_OF_DATES = {"units": "microseconds since 1970-01-01", "calendar": "proleptic_gregorian"}
 
 
 class Skeleton(NamedTuple):
@@ -119,10 +116,9 @@ def _plain(part: Part) -> Part:
             array.attrs["units"], array.data = str(array.data.units), array.data.magnitude
         if not isinstance(array.data, np.ndarray):
             array.data = array.values
-        if coding := _CODING_OF_TIMES.get(array.dtype.kind):
-            since = np.zeros((), f"{array.dtype.kind}8[us]")
-            array.data = (array.data.astype(since.dtype) - since) / np.timedelta64(1, "us")
-            array.attrs = array.attrs | coding
+        if array.dtype.kind == "M":
+            array.data = (array.data.astype(_EPOCH.dtype) - _EPOCH) / np.timedelta64(1, "us")
+            array.attrs = array.attrs | _CODING_OF_DATES
     for holder in (part, *arrays_of(part).values(), *part.coords.values()):
         stated = {key: own for key, own in holder.attrs.items() if not isinstance(own, Inherited)}
         holder.attrs, holder.encoding = plain_attributes(stated, keeps_time=True), {}

@@ -49,14 +49,20 @@ def watching(task: Callable[..., Any], *arguments: Any) -> Any:
     """
     methods = [*_CHANGE_UNITS.split(), "reduce"]
     operators = [f"__{side}{name}__" for name in _OPERATORS.split() for side in ("", "r", "i")]
-    names = dict.fromkeys([xr, xr.DataArray, xr.Dataset, xr.Variable], methods + operators)
+    names: dict[Any, list[str]] = {}
     for name, module in sys.modules.copy().items():
         if name.startswith("xarray.") and name.endswith(_MODULES_OF_GROUPS):
             classes = (kind for kind in vars(module).values() if isinstance(kind, type))
-            names |= {kind: methods for kind in classes if kind.__module__ == name}
+            names |= {base: methods for kind in classes for base in kind.__mro__}
+    bases = (base for kind in (xr.DataArray, xr.Dataset, xr.Variable) for base in kind.__mro__)
+    names |= dict.fromkeys([xr, *bases], methods + operators)
     for holder, own_names in names.items():
-        for name in own_names:
-            if inspect.isfunction(method := getattr(holder, name, None)):
+        # Each is changed where it is defined, since a subclass would hide its other bases with it.
+        for name, method in vars(holder).copy().items():
+            is_of_xarray = inspect.isfunction(method) and str(method.__module__).startswith(
+                "xarray."
+            )
+            if is_of_xarray and name in own_names:
                 setattr(holder, name, _inheriting(method))
     return task(*arguments)
 

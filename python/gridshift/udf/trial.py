@@ -38,7 +38,8 @@ _POLL_INTERVAL_S = 0.002
 _INTERPRETED_PACKAGES = ("xclim.", "xsdba.")
 _COMPILER_BYTES = 256 << 20
 """What numba takes on a node to compile the kernels that a trial has interpreted."""
-_SHOWN_FRAMES = 4
+_SHOWN_FRAMES = 3
+"""How many of an exception's innermost frames are shown, after the function's own."""
 _MAX_STATE_DEPTH = 4
 _MAX_STATE_ITEMS = 1000
 
@@ -114,7 +115,7 @@ def try_on(
         own = [frame for frame in frames if Path(frame.filename).parent != Path(__file__).parent]
         lines = [
             f"{type(raised).__name__}: {raised}\n",
-            *traceback.format_list(own[:_SHOWN_FRAMES]),
+            *traceback.format_list(own[:1] + own[1:][-_SHOWN_FRAMES:]),
         ]
         error = "".join(lines).rstrip()
     sys.settrace(None)
