@@ -42,6 +42,11 @@ same(dangerous_days, (hottest >= 103).resample(valid_time="YS").sum())
 europe = raw.t2m.sel(latitude=slice(72, 35), longitude=[0, 30]).resample(valid_time="MS").mean()
 same(regions.sel(region="europe"), europe.weighted(np.cos(np.deg2rad(europe.latitude))).mean(space))
 same(stations.sel(station="Nairobi"), raw.t2m.sel(latitude=0, longitude=30))
+months = raw.t2m.resample(valid_time="MS").mean().groupby("valid_time.month")
+left, singular, _ = np.linalg.svd(((months - months.mean()) * area**0.5).values.reshape(36, -1))
+np.testing.assert_allclose(explained, singular[:3] ** 2 / (singular**2).sum(), 1e-4)
+np.testing.assert_allclose(abs(left[:, 0] @ pcs.values[:, 0]), 1, 1e-4)
+assert dict(eofs.sizes) == {"latitude": 13, "longitude": 12, "mode": 3}
 # The Weather Service's chart has 121 for 96 F at 65%, where the dew point is 27.9 C.
 assert round(float(heat_index(xr.DataArray(308.7), 301.05))) == 121
 ```
