@@ -82,6 +82,7 @@ def _are_matrices(sides: Sequence[Any], over: Sequence[str]) -> bool:
 def _matrix_product(products: Variable, over: Sequence[str]) -> Variable:
     """The sum of `products`, which is the map that multiplies two arrays."""
     node = products.node
+    assert node.function() == "multiply", "nothing follows the map of an operator"
     factors = tuple(node.inputs[at] for at in node.fields["order"] or (0, 1))
     summed = Node("dot", {"over": [dim for dim in products.dims if dim in over]}, factors)
     kept = tuple(dim for dim in products.dims if dim not in over)

@@ -235,7 +235,9 @@ class Constructed(Windows):
         def filtered(product: Variable) -> Variable:
             sums = self._array._operand("").along(self._dim, {"filter": how})
             sums = sums if products.dtype == "float64" else call("float32", [sums])
-            return sums.with_quantity(None).relabel("drop_auxiliary").relabel("share", product)
+            sums = sums.with_quantity(None)
+            has_scalars = other.coords.keys() - {along}
+            return sums.relabel("drop_auxiliary").relabel("share", product) if has_scalars else sums
 
         return products._each(filtered)
 
