@@ -13,7 +13,7 @@ use super::{
 use crate::{
     Error,
     simd::{InstructionSet, vectorised},
-    values::key::SortKey,
+    values::key::{SortKey, Unaligned},
 };
 
 /// The values in one register.
@@ -180,10 +180,10 @@ impl Evaluator {
     }
 
     fn update<T: Pod>(&self, values: &[f64], out: &mut [u8], new: impl Fn(f64, T) -> T) {
-        let elements = out[..values.len() * size_of::<T>()].chunks_exact_mut(size_of::<T>());
-        vectorised!(self.isa, |_simd| for (element, &value) in elements.zip(values) {
-            let updated = new(value, bytemuck::pod_read_unaligned(element));
-            element.copy_from_slice(bytemuck::bytes_of(&updated));
+        let elements: &mut [Unaligned<T>] =
+            bytemuck::cast_slice_mut(&mut out[..values.len() * size_of::<T>()]);
+        vectorised!(self.isa, |_simd| for (element, &value) in elements.iter_mut().zip(values) {
+            element.0 = new(value, element.0);
         });
     }
 }

@@ -100,10 +100,17 @@ pub(crate) fn mask<K: SortKey>(keys: &mut [K], masked: K) {
     }
 }
 
+/// An element at any address. Loops over slices of these are vectorised, where those over chunks of
+/// bytes keep a bounds check for each element (journal 4461).
+#[derive(Clone, Copy, Pod, bytemuck::Zeroable)]
+#[repr(C, packed)]
+pub(crate) struct Unaligned<T>(pub T);
+
 /// The elements in `bytes`, which need not be aligned.
 #[inline(always)]
 pub(crate) fn unaligned<T: Pod>(bytes: &[u8]) -> impl ExactSizeIterator<Item = T> {
-    bytes.chunks_exact(size_of::<T>()).map(bytemuck::pod_read_unaligned)
+    let whole = &bytes[..bytes.len() - bytes.len() % size_of::<T>()];
+    bytemuck::cast_slice::<u8, Unaligned<T>>(whole).iter().map(|element| element.0)
 }
 
 /// The key at `index` in `bytes`, if there is one.
