@@ -39,6 +39,7 @@ def both(tmp_path_factory, cluster):
 @pytest.fixture
 def all_is_large(monkeypatch):
     monkeypatch.setattr(keyed, "MAX_LISTED_ELEMENTS", 0)
+    monkeypatch.setattr(keyed, "MAX_LISTABLE_ELEMENTS", 0)
     monkeypatch.setattr(operands, "MAX_PLANNED_ELEMENTS", 0)
 
 
@@ -93,6 +94,8 @@ def test_groups_of_a_lazy_key_are_xarrays(both, code):
         "ds.x.groupby_bins(known.wet, [-9, -1, 40, 80]).count()",
         "ds.x.groupby_bins('lat', [-90, -30, -20, 30, 60]).sum()",
         "(ds.x > 290).groupby(known.zone).any()",
+        "ds.x.groupby(known.zone.fillna(0)) - ds.x.groupby(known.zone.fillna(0)).max()",
+        "ds.x.groupby(known.zone.fillna(0)) > known.x.groupby(known.zone.fillna(0)).min()",
         "ds.x.assign_coords(z=known.zone).groupby(['time.month', 'z']).var()",
         "ds.x.assign_coords(band=('lon', [2, 1, 2, 2, 1, 7, 7, 1, 1])).groupby('band').min()",
         "ds.x.assign_coords(band=('lon', [2, 1, 2, 2, 1, 7, 7, 1, 1])).groupby('band').median()",
@@ -164,13 +167,46 @@ def test_a_large_or_lazy_coordinate_follows_its_array(both, all_is_large, zone, 
     assert_identical(both, step)
 
 
+def test_each_group_of_a_tree_has_its_own_lazy_coordinate(both):
+    ds = both.lazy["ds"]
+    x = ds.x.max("time").assign_coords(z=ds.zone)
+    tree = gridshift.DataTree.from_dict({"all": x, "south": x.isel(lat=slice(3))})
+    for result in (both.compute(tree), tree.compute()):
+        np.testing.assert_array_equal(result["all"].coords["z"], both.eager["ds"].zone)
+        np.testing.assert_array_equal(result["south"].coords["z"], both.eager["ds"].zone[:3])
+
+
+def test_a_key_of_middling_size_is_reduced_as_data_and_listed_otherwise(both, monkeypatch):
+    monkeypatch.setattr(keyed, "MAX_LISTED_ELEMENTS", 0)
+    both.run("bands = ds.x.groupby(xr.DataArray(ds.lon % 3, name='band'))")
+    assert "numbered" in both.lazy["bands"].max()._split({})[0]
+    both.assert_same("bands.max() - bands")
+
+
+def test_an_update_gives_the_groups_of_the_changed_key(both, cluster, tmp_path):
+    archive, source = both.eager["ds"][["x", "wet"]].drop_encoding(), tmp_path / "in.zarr"
+    for wet in (archive.wet, 79 - archive.wet):
+        archive.assign(wet=wet).to_zarr(source, mode="w", write_empty_chunks=True)
+        ds = gridshift.source(source)
+        lazy = ds.x.groupby_bins(ds.wet, [-1, 30, 80]).sum()
+        stored = lazy.to_zarr(
+            tmp_path / "out.zarr", mode="update", allow_loss=True, cluster=cluster.location
+        )
+        expected = archive.x.astype("f8").groupby_bins(wet, [-1, 30, 80]).sum()
+        np.testing.assert_array_equal(stored.x, expected)
+
+
 def test_a_large_coordinate_is_sent_only_if_it_is_stored(both, all_is_large, cluster, tmp_path):
     x = both.lazy["ds"].x.assign_coords(z=both.eager["ds"].zone.variable)
     plan, _ = x.mean("lon")._split({})
     assert "literal" not in {operator["op"] for operator in json.loads(plan)["operators"]}
     x.max("time").to_zarr(tmp_path / "out.zarr", cluster=cluster.location)
     stored = xr.open_zarr(tmp_path / "out.zarr")
-    np.testing.assert_array_equal(stored.x.z, both.eager["ds"].zone)
+    x.max("time").to_netcdf(tmp_path / "out.nc", cluster=cluster.location)
+    again = gridshift.source(tmp_path / "out.zarr").x.compute()
+    opened = gridshift.open(tmp_path / "out.zarr").x
+    for result in (stored.x, xr.load_dataset(tmp_path / "out.nc").x, again, opened):
+        np.testing.assert_array_equal(result.z, both.eager["ds"].zone)
 
 
 @pytest.mark.parametrize(
@@ -184,7 +220,7 @@ def test_a_large_coordinate_is_sent_only_if_it_is_stored(both, all_is_large, clu
         ("ds.x.groupby(ds.zone[::-1]).mean().compute()", "lat"),
         ("ds.x.groupby(ds.zone).mean('time')", "include one of"),
         ("ds.x.groupby(ds.zone).median('lat')", "all of the key's dimensions"),
-        ("ds.x.groupby(ds.phase) - 1", "only be reduced"),
+        ("ds.x.groupby(ds.phase) - 1", "can only be reduced"),
     ],
 )
 def test_what_has_no_answer_is_refused(both, code, reason):

@@ -19,7 +19,7 @@ from xarray.core import indexing
 from gridshift.api import operands
 from gridshift.api.logical_plan import NOTE, Node
 from gridshift.api.take import Take, positions_of
-from gridshift.api.variable import Aggregate, Variable, in_one_source
+from gridshift.api.variable import DUMMY_DIM, Aggregate, Variable, in_one_source
 from gridshift.errors import RequestRefused
 
 _KEEP_POSITIONS = {"series", "rechunk", "pick", "map"}
@@ -52,7 +52,7 @@ class Carried:
     def _first(self) -> Variable:
         if isinstance(self.origin, Variable):
             return self.origin
-        return operands.list_of(self.origin, self.origin_dims)
+        return operands.list_of(self.origin, self.origin_dims).squeezed([DUMMY_DIM])
 
     def variable(self, host: Variable) -> Variable:
         """The lazy array of its values, without coordinates. `host` is the array that has it."""
@@ -258,22 +258,29 @@ def outputs_of(variables: Collection[Variable], only_unknown: bool) -> dict[str,
 
 
 def with_carried(
-    result: Any, variables: Collection[Variable], compute: Callable[[Variable], np.ndarray]
-) -> Any:
-    """The Dataset `result` with the coordinates of `variables` that it lacks.
+    parts: Mapping[str, xr.Dataset],
+    variables: Mapping[str, Variable],
+    compute: Callable[[Variable], np.ndarray],
+) -> dict[str, xr.Dataset]:
+    """The `parts` of a result, each with those coordinates of its variable that it lacks.
 
     Those that are not in memory are given to `compute` when their values are first used.
     """
-    coordinates = {}
-    for name, (host, own) in of_all(variables).items():
-        if not own.lost_in and isinstance(result, xr.Dataset) and name not in result.variables:
-            values: Any = own.in_memory
-            if values is None:
-                shape = tuple(result.sizes[dim] for dim in own.dims)
-                values = _Uncomputed(shape, own.dtype, functools.partial(_of, host, own, compute))
-                values = indexing.LazilyIndexedArray(values)
-            coordinates[name] = xr.Variable(own.dims, values, dict(own.attrs))
-    return result.assign_coords(coordinates) if coordinates else result
+    # xarray merges two parts without reading a coordinate if they have the same object.
+    uncomputed: dict[Any, Any] = {}
+    completed = dict(parts)
+    for path, part in parts.items():
+        for name, (host, own) in of_all([variables[path]]).items():
+            if own.lost_in or name in part.variables:
+                continue
+            if own.in_memory is None and own.history not in uncomputed:
+                shape = tuple(part.sizes[dim] for dim in own.dims)
+                lazy = _Uncomputed(shape, own.dtype, functools.partial(_of, host, own, compute))
+                uncomputed[own.history] = indexing.LazilyIndexedArray(lazy)
+            values = uncomputed[own.history] if own.in_memory is None else own.in_memory
+            coordinate = xr.Variable(own.dims, values, dict(own.attrs))
+            completed[path] = completed[path].assign_coords({name: coordinate})
+    return completed
 
 
 def _of(host: Variable, own: Carried, compute: Callable[[Variable], np.ndarray]) -> np.ndarray:

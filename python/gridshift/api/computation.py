@@ -140,7 +140,7 @@ class Computation(Request):
         self, parts: Mapping[str, xr.Dataset], companions: Mapping[str, xr.DataArray]
     ) -> Any:
         """What `compute` returns, of the requested `parts` and their `companions`."""
-        result = self._unwrap(self._with_carried(self._combine(parts, merge_parts)).load())
+        result = self._unwrap(self._combine(self._with_carried(parts), merge_parts).load())
         if self._is_whole and isinstance(result, xr.Dataset):
             for name, companion in companions.items():
                 if not companion.ndim and name not in result.variables:  # A grid mapping.

@@ -104,14 +104,18 @@ class Groupable(Relabelling, Reductions):
         )
         if are_plain and any(own is None for own in values):
             return plain()
-        if is_along_one and (
-            values[0].size <= keyed.MAX_LISTED_ELEMENTS
-            or values[0].name in self.dims
-            or has_dates(self._coordinate(str(values[0].dims[0])))
-        ):
+        as_data = functools.partial(self._keyed, values, [own for _, own in pairs])
+        if not is_along_one:
+            return as_data()
+        (dim,), size = values[0].dims, values[0].size
+        is_small = size <= keyed.MAX_LISTED_ELEMENTS or dim not in self.dims
+        if is_small or values[0].name == dim or has_dates(self._coordinate(dim)):
             return plain()
-        return self._keyed(values, [own for _, own in pairs], plain if is_along_one else None)
+        if size <= keyed.MAX_LISTABLE_ELEMENTS:
+            return replace(plain(), _as_data=as_data)
+        return as_data()
 
+    @with_members
     def groupby_bins(
         self, group: Any, bins: Any, right: bool = True, labels: Any = None, **options: Any
     ) -> keyed.Keyed:
@@ -139,9 +143,7 @@ class Groupable(Relabelling, Reductions):
             return self[group]  # type: ignore[index]
         return None
 
-    def _keyed(
-        self, values: Sequence[Any], groupers: Sequence[Any], plain: Any = None
-    ) -> keyed.Keyed:
+    def _keyed(self, values: Sequence[Any], groupers: Sequence[Any]) -> keyed.Keyed:
         """This array grouped by what each of xarray's `groupers` makes of its `values`."""
         keys = [key_of(own, grouper) for own, grouper in zip(values, groupers, strict=True)]
         for key, own in zip(keys, values, strict=True):
@@ -149,7 +151,7 @@ class Groupable(Relabelling, Reductions):
                 self._check_has_labels_of(own)
             if self._in_xarray is xr.Dataset and key.name in self._variables:
                 self = self.drop_vars(key.name)  # It becomes the labels of the groups.
-        return keyed.Keyed(self._meeting(*values), keys, plain)
+        return keyed.Keyed(self._meeting(*values), keys)
 
     def _listed_by(self, group: Any) -> GroupBy:
         """Groups one dimension by keys whose groups the plan lists."""
@@ -271,6 +273,8 @@ class Resample(HasMembers, Reductions):
     """The labels of each key that holds dates. The plan has their positions in their place."""
     _swapped: Mapping[str, str] = field(default_factory=dict, repr=False, kw_only=True)
     """The dimension of an auxiliary coordinate that is resampled, and that coordinate."""
+    _as_data: Callable[[], keyed.Keyed] | None = field(default=None, repr=False, kw_only=True)
+    """If the key is large, gives the same groups in a form that is quicker to reduce."""
 
     def reduce(
         self,
@@ -317,6 +321,8 @@ class Resample(HasMembers, Reductions):
         return replace(self, _array=self._array.astype(bool)).min(dim)
 
     def _reduce(self, how: Aggregate, dim: Dims) -> Computation:
+        if self._as_data and keyed.is_accumulated(how):
+            return replace(self._as_data(), _array=self._array)._reduce(how, dim)
         array, how = self._array, replace(how, grouped=self._grouping)
         if self._swapped and dim is not None and dim is not ...:
             dim = [self._swapped.get(name, name) for name in as_names(dim)]

@@ -16,7 +16,7 @@ import numpy as np
 import xarray as xr
 from xarray.core.groupby import DataArrayGroupBy
 
-from gridshift.api import static_variables, user_functions
+from gridshift.api import sparse, static_variables, user_functions
 from gridshift.api.computation import Computation
 from gridshift.api.elementwise import Elementwise
 from gridshift.api.expressions import call
@@ -26,20 +26,27 @@ from gridshift.api.members import HasMembers
 from gridshift.api.operands import list_of
 from gridshift.api.reductions import Dims, Reductions
 from gridshift.api.regions import cells_of
-from gridshift.api.registry import reductions
 from gridshift.api.variable import Aggregate, Variable, in_one_source
 from gridshift.errors import RequestRefused
+from gridshift.weights.matrix import Matrix, Stencil
 
 if TYPE_CHECKING:
-    from gridshift.api.grouping import Groupable, GroupBy
+    from gridshift.api.grouping import Groupable
 
 MAX_LISTED_ELEMENTS = 1 << 14
 """A key in memory is sent as data if it is larger than this. A smaller one is listed in the plan,
 so that the reduction keeps its input's type, and reads no chunk that is outside all groups."""
+MAX_LISTABLE_ELEMENTS = 1 << 18
+"""A key of up to this size is listed for arithmetic, and for integers."""
 _MAX_GROUPS = 1 << 20
 _ACCUMULATED = {"count", "sum", "mean", "min", "max", "var", "std"}
 _IN_ANY_ORDER = {"median", "quantile", *_ACCUMULATED}
 """The reductions that are known not to depend on the order of their elements."""
+
+
+def is_accumulated(how: Aggregate) -> bool:
+    """Whether the engine can compute `how` for groups whose numbers are data."""
+    return _ACCUMULATED.issuperset(how.names) and not how.replacement
 
 
 @dataclass(frozen=True, eq=False)
@@ -49,8 +56,6 @@ class Keyed(HasMembers, Reductions, Elementwise):
     _in_xarray: ClassVar[type] = DataArrayGroupBy
     _array: Groupable = field(repr=False)
     _keys: Sequence[Key] = field(repr=False)
-    _plain: Callable[[], GroupBy] | None = field(default=None, repr=False)
-    """If the keys are labels along one dimension, the same groups for all but reductions."""
 
     def __post_init__(self) -> None:
         if self._size > _MAX_GROUPS:
@@ -58,11 +63,6 @@ class Keyed(HasMembers, Reductions, Elementwise):
                 f"there would be {self._size} groups, above the limit of {_MAX_GROUPS}\n"
                 "  Use groupby_bins, with fewer bins."
             )
-
-    def __getattr__(self, name: str) -> Any:
-        if not name.startswith("_") and name not in reductions() and hasattr(self._in_xarray, name):
-            return getattr(self._along_one_dimension(), name)
-        return super().__getattr__(name)
 
     def reduce(
         self,
@@ -84,17 +84,42 @@ class Keyed(HasMembers, Reductions, Elementwise):
         return replace(self, _array=self._array.astype(bool)).min(dim)
 
     def _apply(self, function: str, operands: Sequence[Any], *args: Any, **kwargs: Any) -> Any:
-        plain = self._along_one_dimension()
-        operands = [plain if operand is self else operand for operand in operands]
-        return plain._apply(function, operands, *args, **kwargs)
-
-    def _along_one_dimension(self) -> Any:
-        if self._plain is None:
+        key, *others = self._keys
+        if others or key.is_lazy or key.is_binned or (key.numbers < 0).any():
             raise RequestRefused(
-                "an array that is grouped by bins, a raster or a lazy key can only be reduced\n"
-                "  Otherwise group by labels that are in memory, and lie along one dimension."
+                "these groups can only be reduced\n"
+                "  Otherwise group by one key that is in memory, and has a label for each element."
             )
-        return self._plain()
+        array = self._array._pinned(self._dims)
+        operands = [array if own is self else self._looked_up(own) for own in operands]
+        return array._apply(function, operands, *args, **kwargs)
+
+    def _looked_up(self, operand: Any) -> Any:
+        """The value of `operand` for the group of each element. A sparse matrix picks it."""
+        from gridshift.api.dataset import Lazy, as_lazy
+
+        (key,), table = self._keys, as_lazy(operand)
+        if not isinstance(table, Lazy):
+            return table
+        table = table._each(lambda own: replace(own, source=own.source or self._array._source))
+        labels = table.indexes.get(key.name)
+        if labels is None or not labels.is_unique or not table._all_have([key.name]):
+            raise RequestRefused(
+                f"the other operand of a groupby needs the dimension {key.name!r}, with its labels"
+            )
+        if ((positions := labels.get_indexer(key.labels)) < 0).any():
+            raise RequestRefused(f"the other operand lacks some of the labels of {key.name}")
+        numbers = key.numbers.variable
+        picks = Stencil(positions[numbers.values][..., None], np.ones(1))
+        sizes = {str(dim): size for dim, size in numbers.sizes.items()}
+        matrix = Matrix.of_stencils({key.name: picks}, {key.name: len(labels)}, sizes)
+        looked_up = table._pinned([key.name])._each(
+            lambda variable: sparse.weighted(variable, [matrix], "mean", keeps_float32=True)
+        )
+        if key.name in self._array.coords:
+            return looked_up
+        of_each = xr.Variable(numbers.dims, np.asarray(key.labels)[numbers.values], key.attrs)
+        return looked_up._with_coordinates({key.name: of_each})
 
     @property
     def _size(self) -> int:
@@ -125,12 +150,7 @@ class Keyed(HasMembers, Reductions, Elementwise):
                 f"the result would have one of the dimensions {names} twice\n  Rename the key."
             )
         is_whole = {*dims} <= {*over}
-        may_list = (
-            is_whole
-            and not any(key.is_lazy for key in self._keys)
-            and math.prod(array.sizes[own] for own in dims) <= MAX_LISTED_ELEMENTS
-        )
-        if not may_list and _ACCUMULATED.issuperset(how.names) and not how.replacement:
+        if is_accumulated(how) and not (is_whole and self._is_better_listed()):
             reduced = self._accumulated(replace(how, over=over), is_whole)
         elif is_whole:
             reduced = self._listed(how, ... if dim is ... else over)
@@ -140,6 +160,17 @@ class Keyed(HasMembers, Reductions, Elementwise):
         if how.functions[1:]:
             return Computation(labelled)._made_of(reduced)
         return reduced._changed(lambda name, _: labelled[name])  # type: ignore[no-any-return]
+
+    def _is_better_listed(self) -> bool:
+        """Whether the keys are small, or the values would not keep their type as floats."""
+        if any(key.is_lazy for key in self._keys):
+            return False
+        like = self._array._template()
+        arrays = like.data_vars.values() if isinstance(like, xr.Dataset) else [like]
+        kinds = {array.dtype.kind for array in arrays}
+        size = math.prod(like.sizes[dim] for dim in self._dims)
+        limit = MAX_LISTED_ELEMENTS if kinds <= {*"fb"} else MAX_LISTABLE_ELEMENTS
+        return size <= limit or not kinds <= {*"fbiu"}  # No map takes dates.
 
     def _labelled(self, variable: Variable) -> Variable:
         """`variable`, with the labelled dimension of each key in place of their joint one."""

@@ -34,6 +34,7 @@ class Key:
     attrs: Mapping[Any, Any]
     numbers: Any
     """An xarray or a lazy DataArray. An element without a group has -1, or if lazy NaN."""
+    is_binned: bool = False
 
     @property
     def is_lazy(self) -> bool:
@@ -76,7 +77,7 @@ def key_of(values: Any, grouper: Any) -> Key:
     name = f"{values.name}_bins" if is_binned else str(values.name)
     try:
         if isinstance(values, xr.DataArray):
-            return _in_memory(name, values, grouper)
+            return replace(_in_memory(name, values, grouper), is_binned=is_binned)
         if is_binned:
             return _lazy(name, values, *_bins(values, grouper))
         labels = pd.Index(_distinct(values) if grouper.labels is None else grouper.labels)

@@ -103,7 +103,7 @@ def given_key(group: xr.DataArray) -> dict[str, Any]:
     if np.count_nonzero(np.diff(codes, 2)) > _MAX_CHANGES:
         raise RequestRefused(
             f"{group.name!r} changes too often for its groups to be listed\n"
-            "  Such groups take count, sum, mean, min, max, std and var, and no arithmetic."
+            "  Such groups take count, sum, mean, min, max, std and var."
         )
     return {"name": str(group.name), "labels": {kind: labels.tolist()}, "codes": runs_of(codes)}
 

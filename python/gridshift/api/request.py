@@ -196,18 +196,39 @@ class Request(Schema):
             requested = self._parts(stored, only_requested=True)
             parts = {path: without_values(part) for path, part in requested.items()}
             companions = companions_of(stored, parts)
-            template = self._with_carried(self._combine(parts, merge_templates))
+            template = self._combine(self._with_carried(parts), merge_templates)
             self._described = _Described(self._written, template, parts, digests, companions)
         return self._described
 
-    def _with_carried(self, combined: Any) -> Any:
-        """What `_combine` has given, with the coordinates that the plan has left out."""
+    def _with_carried(self, parts: Mapping[str, xr.Dataset]) -> dict[str, xr.Dataset]:
+        """Each variable's part of a result, with the coordinates that the plan has left out."""
         from gridshift.api.computation import Computation
 
         def compute(variable: Variable) -> Any:
             return Computation({"its values": variable}).compute()["its values"].values
 
-        return carried.with_carried(combined, self._written.values(), compute)
+        return carried.with_carried(parts, self._written, compute)
+
+    def _carried_outputs(self, only_unknown: bool) -> list[tuple[Node, dict[str, Any]]]:
+        """The further outputs that hold lazy and large coordinates, or only those not in memory."""
+        groups: dict[str, list[str]] = {}
+        for path in self._written:
+            groups.setdefault(self._place(path)[0], []).append(path)
+        outputs = []
+        for group, paths in groups.items():
+            nodes = carried.outputs_of([self._written[path] for path in paths], only_unknown)
+            outputs += [(node, {"name": name, "group": group}) for name, node in nodes.items()]
+            if nodes and paths[1:] and not self._have_same_labels(paths):
+                raise RequestRefused(
+                    f"{min(nodes)} is a lazy or large coordinate of variables with different labels"
+                    "\n  Align them, or put them in the groups of a DataTree."
+                )
+        return outputs
+
+    def _have_same_labels(self, paths: Collection[str]) -> bool:
+        digests = self._describe().label_digests
+        along = {(dim, digests[path][dim]) for path in paths for dim in self._written[path].dims}
+        return len(along) == len(dict(along))
 
     def _planned(self) -> tuple[dict[str, bytes], dict[str, dict[str, str]]]:
         """The metadata that a job would write, and the digests of each variable's labels."""
@@ -350,16 +371,10 @@ class Request(Schema):
         of_write: dict[str, Any] = {name: options.get(name) for name in _OF_WRITE}
         of_write["encoding"] = in_plan(options.get("encoding"), is_netcdf, default_encoding or {})
         outputs = [(node, fields) for _, node, fields in self._outputs()]
-        if purpose != "describe":
-            coordinates = carried.outputs_of(self._written.values(), purpose == "compute")
-            if coordinates and any(fields["group"] for _, fields in outputs):
-                raise RequestRefused(
-                    f"groups cannot hold the lazy or large coordinate {min(coordinates)}\n"
-                    "  Drop it, or make it a variable."
-                )
-            outputs += [(node, {"name": name}) for name, node in coordinates.items()]
-            if coordinates:  # xarray reads this as the coordinates of a whole Dataset.
-                of_write["added_attributes"] = {"coordinates": " ".join(coordinates)}
+        if purpose != "describe" and (coordinates := self._carried_outputs(purpose == "compute")):
+            names = dict.fromkeys(fields["name"] for _, fields in coordinates)
+            of_write["added_attributes"] = {"coordinates": " ".join(names)}
+            outputs += coordinates
         nodes = logical_plan.with_all_inputs(node for node, _ in outputs) if requires_units else ()
         plan = logical_plan.to_json(
             outputs,

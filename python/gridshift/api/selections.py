@@ -27,6 +27,7 @@ from gridshift.api.indexers import (
     without_periods,
 )
 from gridshift.api.operands import holding
+from gridshift.api.schema import merge_templates
 from gridshift.api.selected import numbered, selected_by
 from gridshift.api.variable import Variable
 from gridshift.bounds import Bounds
@@ -255,7 +256,18 @@ class Selections(InPlace, MeetingLabels, Elementwise):
                     variable = variable.without_coordinates([name])
             return variable
 
-        return self._each(assign)
+        assigned, known = self._each(assign), self._described
+        if (
+            known
+            and holders
+            and known.variables is self._written is self._variables
+            and all(isinstance(holder, carried.Carried) for holder in holders.values())
+            and not any(name in known.template.variables for name in holders)
+        ):
+            # The planner would say the same again, and must read all labels of a large mesh for it.
+            template = self._combine(assigned._with_carried(known.parts), merge_templates)
+            assigned._described = known._replace(variables=assigned._written, template=template)
+        return assigned
 
     def _select(
         self, dim: str, by: Mapping[str, Any], squeeze: bool = False, drop: bool = False
