@@ -266,6 +266,14 @@ def test_an_absent_chunk_is_never_a_fill_value(server, faults, error):
         first_half(server, *faults)
 
 
+def test_a_result_that_is_being_replaced_is_not_opened_in_part(server, monkeypatch):
+    report = {"complete": False, "warnings": [], "unfinished_update": "publishing"}
+    opened = ANSWERS["/v1/results/open"] | {"version": None, "files": {}, "report": report}
+    monkeypatch.setitem(ANSWERS, "/v1/results/open", opened)
+    with pytest.raises(gs.IncompleteResult, match="an update of"):
+        connect(server).open("/results/t.zarr", partial=True)
+
+
 def test_paths_are_sent_as_typed_and_must_be_absolute(server):
     institute = connect(server)
     for path in ("/a b/../~/t.zarr", PureWindowsPath("/results/t.zarr")):

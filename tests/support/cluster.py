@@ -78,8 +78,13 @@ class Cluster(contextlib.AbstractContextManager):
             stderr=subprocess.PIPE,
             text=True,
         )
-        self._followers.append(client)
+        self.end_with_it(client)
         assert '"running"' in client.stderr.readline()
+        return client
+
+    def end_with_it(self, client: subprocess.Popen) -> subprocess.Popen:
+        """Has `client` killed when the cluster is."""
+        self._followers.append(client)
         return client
 
     def status(self, *job) -> Outcome:

@@ -18,7 +18,7 @@ from gridshift import stores
 from gridshift.engine import Engine, JobRequest, Report, choice
 from gridshift.engine.interface import Opener
 from gridshift.engine.units import size
-from gridshift.errors import GridshiftError, RequestRefused, UnknownName
+from gridshift.errors import GridshiftError, IncompleteResult, RequestRefused, UnknownName
 from gridshift.locations import Location
 from gridshift.remote import plans
 from gridshift.remote.connection import TOKEN_VARIABLE, Connection, Rejected, Token, as_errors
@@ -125,7 +125,10 @@ class RemoteEngine(Engine):
             body = plans.body_of(dest=location, job=job, partial=partial or None)
             opened = self.connection.call("POST", "results/open", body)
         if opened["report"] is not None:
-            check_report(location, opened["report"], partial)
+            # Without a version there is nothing to read, not even in part.
+            check_report(location, opened["report"], partial and opened["version"] is not None)
+        if opened["version"] is None:
+            raise IncompleteResult(f"{location} is being changed\n  Open it again.")
         store = RemoteStore(self, location, opened)
         return SnapshotStore(location, opened["snapshot"], store) if opened["snapshot"] else store
 
