@@ -10,7 +10,7 @@ import functools
 import inspect
 import sys
 import warnings
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterator, Mapping
 from types import FrameType, TracebackType
 from typing import Any, TypeVar, cast
 
@@ -23,6 +23,12 @@ _PACKAGE = __name__.partition(".")[0]
 _BELOW = {_PACKAGE, "xarray", "pandas", "numpy", "cftime", "zarr", *sys.stdlib_module_names}
 """The packages whose frames are not the user's."""
 _NOT_ENTRIES = {"__getstate__", "__reduce__", "__init_subclass__", "__new__", "__del__", "__hash__"}
+_HARMLESS: dict[str, tuple[bool | None, ...]] = {
+    **dict.fromkeys(["keep_attrs", "skipna"], (None, True)),
+    **dict.fromkeys(["keepdims"], (None, False)),
+    **dict.fromkeys(["out", "dtype", "axis"], (None,)),
+    "copy": (None, True, False),
+}
 
 
 def warn(message: str) -> None:
@@ -34,7 +40,7 @@ def warn(message: str) -> None:
 
 
 def entry(function: FunctionT) -> FunctionT:
-    """`function`, whose errors are shortened unless Gridshift itself has called it."""
+    """`function`, as users call it. Gridshift's own calls get its exceptions as they are."""
 
     @functools.wraps(function)
     def call(*args: Any, **kwargs: Any) -> Any:
@@ -42,16 +48,35 @@ def entry(function: FunctionT) -> FunctionT:
             return function(*args, **kwargs)
         except (GridshiftError, TypeError) as error:
             caught = cast(TracebackType, error.__traceback__)
-            if _package_of(caught.tb_frame.f_back) == _PACKAGE:
-                raise
             if isinstance(error, GridshiftError):
-                _shorten(error)
-            elif caught.tb_next is None:  # The function has not begun, so its arguments are wrong.
-                raise UnsupportedArgument(f"Gridshift's {error}") from None
+                if _package_of(caught.tb_frame.f_back) != _PACKAGE:
+                    _shorten(error)
+                raise
+            # If the function has not begun, its arguments are wrong.
+            if caught.tb_next or _package_of(caught.tb_frame.f_back) == _PACKAGE:
+                raise
+        try:
+            needed = without_harmless(kwargs, inspect.signature(function).parameters)
+            check_arguments(function, *args, **needed)
+            return function(*args, **needed)
+        except GridshiftError as error:
+            _shorten(error)
             raise
 
     vars(call)["is_entry"] = True
     return cast(FunctionT, call)
+
+
+def without_harmless(keywords: Mapping[str, Any], taken: Container[str] = ()) -> dict[str, Any]:
+    """`keywords` without those of xarray and NumPy that ask for what is done anyway.
+
+    Those that are `taken` stay.
+    """
+    return {
+        name: value
+        for name, value in keywords.items()
+        if name in taken or not any(value is own for own in _HARMLESS.get(name, ()))
+    }
 
 
 def check_arguments(function: Callable[..., Any], /, *args: Any, **kwargs: Any) -> dict[str, Any]:

@@ -121,6 +121,28 @@ def test_a_change_in_place_reaches_what_it_reaches_in_xarray(store, code):
     assert_same(store, code)
 
 
+@pytest.mark.parametrize(
+    ("code", "units"),
+    [
+        ("ds.t.where(ds.u > 3)", "K"),
+        ("ds.t.where(ds.u > 3, 0).clip(1, 9).astype('f4')", "K"),
+        ("ds.fillna(0).t", "K"),
+        ("lib.where(ds.u > 3, 0, ds.t)", "K"),
+        ("ds.u.where(ds.t > 3).max('time')", "m/s"),
+        ("lib.where(ds.t > 3, 1, 0)", None),
+        ("ds.t.where(ds.u > 3, ds.u)", None),
+        ("np.maximum(ds.t, ds.u)", None),
+        ("ds.t.astype(bool)", None),
+        ("ds.t - 273.15", None),
+        ("ds.t - ds.t.mean('time')", None),
+        ("lib.ones_like(ds.t)", None),
+    ],
+)
+def test_units_last_only_while_values_are_passed_on(store, code, units):
+    lazy, _ = run_both(store, f"out = {code}")
+    assert lazy.attrs.get("units") == lazy.compute().attrs.get("units") == units
+
+
 def test_new_values_reach_a_dataset_without_their_labels(store):
     assert_same(store, "t = ds.t; t['lon'] = t.lon - 180; t -= 1", with_attributes=False)
 
@@ -180,6 +202,12 @@ def test_a_method_keeps_the_books_as_xarrays_does(store, code):
         "ds.lat.where(ds.u > 20, -1)",
         "ds.map(lambda array, dim: array.max(dim), args=['lat'])",
         "np.mean(ds.u)",
+        "np.round(ds.u, 1)",
+        "ds.u.astype('f4', copy=False).cumsum('time', skipna=True, keep_attrs=True)",
+        "ds.u.rolling(time=3).mean(keep_attrs=True).sum('lat', keepdims=False)",
+        "ds.isel(lat=0, level=1, missing_dims='ignore').drop_sel(lon=[0, 1], errors='ignore')",
+        "ds.pipe((lambda factor, data: data * factor, 'data'), 2).unify_chunks()",
+        "ds[['t', 'lat']].isel(time=ds.t.get_axis_num('lon') + len(ds.variables))",
         "np.std(ds.u, axis=0, ddof=1)",
         "ds.u.groupby('time.season').map(lambda group: group - group.mean('time'))",
         "ds.u.groupby('time.season').map(lambda group: group.max('time') - group.min('time'))",
@@ -221,6 +249,9 @@ def test_a_call_gives_xarrays_values(store, code):
         ("ds.t.dropna('time')", "selects nothing"),
         ("ds.u.stack(z=[...], create_index=False).groupby('z').map(abs)", "gridshift.apply"),
         ("ds.u.mean(axis=3)", "axis"),
+        ("ds.u.cumsum('time', skipna=False)", "skipna"),
+        ("ds.u.mean('time', keepdims=True)", "keepdims"),
+        ("ds['season'] = ds.time.dt.season", "Make it a coordinate"),
         ("ds.u.resample(time='YS').mean().clip(1, 2, 3)", "clip"),
     ],
 )

@@ -236,6 +236,11 @@ class Bookkeeping(Selections):
 
     def _sent(self, array: xr.DataArray, is_coordinate: bool) -> Variable:
         """The xarray `array`, which has this Dataset's labels, as a variable of it."""
+        if array.dtype.kind not in "biuf":
+            raise RequestRefused(
+                f"a variable holds numbers, and {array.name} has the type {array.dtype}\n"
+                f"  Make it a coordinate, as in ds.coords[{array.name!r}] = ..."
+            )
         pinned = self._pinned(array.dims, [array.name] if is_coordinate else None)
         variable = literal(array.reset_coords(drop=True))
         variable = attribute_edit({}, array.attrs)(variable)

@@ -66,6 +66,9 @@ from gridshift.escape import escape
 
 accept_lazy_operands()
 
+_OF_TEMPLATE = ("dtypes", "get_axis_num", "get_index", "info", "xindexes")
+"""What xarray can tell without the values."""
+
 
 class Lazy(Shorthands, AlongSeries, Positions, Values, Coarsenable, Interpolating, Regridding):
     """What Datasets and DataArrays share. Run as it is, a selection is a plain rechunk."""
@@ -82,6 +85,8 @@ class Lazy(Shorthands, AlongSeries, Positions, Values, Coarsenable, Interpolatin
                 raise NotSupported(
                     escape(f"{name} cannot be read: {self._unreadable[name].reason}")
                 )
+            if name in _OF_TEMPLATE and hasattr(self._in_xarray, name):
+                return getattr(self._template(), name)
             if not hasattr(self._in_xarray, name):
                 if name in {*self._template().coords, *self.sizes}:
                     return self._coordinate(name)
@@ -231,6 +236,7 @@ class Lazy(Shorthands, AlongSeries, Positions, Values, Coarsenable, Interpolatin
                 for operand in operands
             ]
             result = expressions.call(function, each, order)
+            result = expressions.with_units_kept(result, function, each)
             if not grouped:
                 return result
             place = next(at for at, operand in enumerate(given) if operand is grouped[0])
@@ -275,6 +281,12 @@ class DataArray(Lazy, ArrayShorthands, ArrayValues):
     _in_xarray: ClassVar[type] = xr.DataArray
     _is_named = True
 
+    def __init__(self, *_: Any, **__: Any) -> None:
+        raise RequestRefused(
+            "a lazy DataArray comes from gridshift.source\n"
+            "  Make an xarray.DataArray of values in memory. It can be an operand as it is."
+        )
+
     @property
     def name(self) -> str | None:
         """The name. If it is None, as for `u + v`, the first operand's is used in the result."""
@@ -312,8 +324,14 @@ class DataArray(Lazy, ArrayShorthands, ArrayValues):
         self._become(renamed)
         renamed._share_with(self)
 
-    def to_dataset(self, dim: str | None = None, *, name: str | None = None) -> Dataset:
+    def to_dataset(
+        self, dim: str | None = None, *, name: str | None = None, promote_attrs: bool = False
+    ) -> Dataset:
         """A Dataset that has only this array, or a variable for each label of `dim`."""
+        if promote_attrs:
+            promoted = self.to_dataset(dim, name=name)
+            promoted.attrs = self.attrs
+            return promoted
         if dim is None:
             return Dataset({name or self.name: self})
         labels = self._expected("make a Dataset", lambda x: x.to_dataset(dim, name=name))
@@ -443,6 +461,11 @@ class Dataset(Lazy, DatasetShorthands):
                 alone = companion.drop_vars(key, errors="ignore").to_dataset()
                 return views.coordinates_of(alone.set_coords(key), self)[key]
         names = (key,) if isinstance(key, str) else tuple(key)
+        if not isinstance(key, str) and set(names) - set(self):  # Coordinates come along anyway.
+            names = tuple(name for name in names if name in self._written or name not in self.coords)
+            dims = {dim for name in names if name in self._written for dim in self._written[name].dims}
+            if any({*self.coords[name].dims} - dims for name in {*key} - {*names}):
+                raise RequestRefused(f"a coordinate among {key} would belong to no variable")
         if not names or not set(names) <= set(self):
             raise self._lacks(key)
         chosen = {name: self._operand(name) for name in names}
@@ -525,6 +548,11 @@ class Dataset(Lazy, DatasetShorthands):
     def values(self) -> ValuesView[DataArray]:
         """The lazy variables."""
         return self.data_vars.values()
+
+    @property
+    def variables(self) -> Mapping[str, Any]:
+        """The variables and the coordinates by name, each as a DataArray."""
+        return MappingProxyType({name: self[name] for name in (*self, *self.coords)})
 
     def map(
         self, func: Callable[..., Any], keep_attrs: Any = None, args: Any = (), **kwargs: Any

@@ -49,6 +49,9 @@ _KEEP_TYPES = _names(
 _PASS_VALUES_ON = _names(
     "min max positive negative absolute maximum minimum fmax fmin where mask ffill bfill first last"
 )
+_KEEP_UNITS = _names(
+    "where mask maximum minimum fmax fmin float32 float64 int8 int16 int32 int64 uint8 uint16 uint32"
+)
 _SHORT_INTEGERS = _names("int8 uint8 uint16 uint32 uint64")
 """The types that ordinary arithmetic leaves, as a negative difference does."""
 _ENDS_IN_A_SUM = re.compile(r": (sum|mean)( (within|over) \w+)?( \([^()]*\))?$")
@@ -93,6 +96,21 @@ def call(function: str, operands: Sequence[Any], order: Sequence[int] | None = N
     )
     dims = tuple(dict.fromkeys(dim for variable in in_source.values() for dim in variable.dims))
     return Variable(first.source, node, first.name, dims, is_boolean)
+
+
+def with_units_kept(result: Variable, function: str, operands: Sequence[Any]) -> Variable:
+    """The `result` of `call`, with the units and names of an operand whose values it passes on.
+
+    Any number beside that operand must be in its units. Another array need not be (journal 4444).
+    """
+    values = {"where": operands[1:], "mask": operands[:1]}.get(function, operands)
+    if function not in _KEEP_UNITS or sum(isinstance(own, Variable) for own in values) != 1:
+        return result
+    node, (like,) = result.node, result.node.value_inputs()
+    if like.op == "map" and not (like.fields.get("keeps_quantity") or like.fields.get("attributes")):
+        return result  # It has none to keep.
+    fields = {**node.fields, "keeps_quantity": True}
+    return replace(result, node=replace(node, fields=fields, inputs=(*node.inputs, like)))
 
 
 def _append_scalar(expr: list[dict[str, Any]], scalar: Any) -> int:

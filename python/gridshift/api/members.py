@@ -135,6 +135,8 @@ class HasMembers:
             results = [own.drop_vars(members.dim, errors="ignore") for own in results]
         return _under_labels(members, join(results, _NUMBER, join="outer"))
 
+    apply = map
+
 
 def _in_former_places(members: Members, joined: Any) -> Any:
     """The `joined` groups, whose elements go back to their places if all are still there."""

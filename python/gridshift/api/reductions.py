@@ -15,11 +15,22 @@ import xarray as xr
 from gridshift.api.computation import Computation
 from gridshift.api.registry import ParameterSpec, ReductionSpec, parse_call, reductions
 from gridshift.api.variable import Aggregate
-from gridshift.boundary import check_arguments, entry
+from gridshift.boundary import check_arguments, entry, without_harmless
 from gridshift.errors import RequestRefused, UnsupportedArgument
 
 Dims: TypeAlias = str | Iterable[str] | EllipsisType | None
 """Dimensions to reduce. None is all of them, or after `resample` the resampled one."""
+_OF_FLOX = ("map-reduce", "cohorts", "blockwise")
+_IN_PLACE_OF = {
+    **dict.fromkeys(
+        ["data", "variable"], "Pass on the lazy array itself. Its values are in compute() or values."
+    ),
+    **dict.fromkeys(
+        ["chunks", "chunksizes"], 'The source\'s are in encoding["chunks"], and the job\'s in plan().'
+    ),
+    **dict.fromkeys(["set_xindex", "drop_indexes"], "sel takes any coordinate of one dimension."),
+}
+"""The advice for those of xarray's names that `gridshift.apply` would not help with."""
 
 
 class Keywords(TypedDict, total=False):
@@ -47,11 +58,12 @@ class NotSupported(RequestRefused, AttributeError):
 def missing_attribute(lazy: object, name: str, in_xarray: type) -> AttributeError:
     """The error for a `name` that `lazy` lacks. It stands for xarray's class `in_xarray`."""
     if not name.startswith("_") and hasattr(in_xarray, name):
+        advice = _IN_PLACE_OF.get(name) or (
+            "If it treats each series or map by itself, run xarray's own on tiles, with\n"
+            '  gridshift.apply(func, array, along="time"). A small array can go on after compute().'
+        )
         return NotSupported(
-            f"xarray's {name} is not supported on a lazy {type(lazy).__name__}\n"
-            "  If it treats each series or map by itself, run it on tiles, as in\n"
-            f'  gridshift.apply(lambda x: x.{name}(...), array, along="time"). A small array can '
-            "go on in xarray after compute()."
+            f"xarray's {name} is not supported on a lazy {type(lazy).__name__}\n  {advice}"
         )
     return AttributeError(f"{type(lazy).__name__!r} object has no attribute {name!r}")
 
@@ -124,6 +136,10 @@ def _method_of(spec: ReductionSpec) -> Callable[..., Computation]:
         given = check_arguments(reduce, *args, **kwargs)
         array: Reductions = given.pop("self")
         dim, keywords = given.pop("dim", None), given.pop("keywords", {})
+        keywords = without_harmless(keywords, Keywords.__annotations__)
+        if keywords.get("method") in _OF_FLOX:  # These choose only how flox would compute.
+            del keywords["method"]
+        keywords.pop("engine", None)
         dim = _dims_as_numpy_gives_them(array, dim, keywords)
         if spec.gives_label and is_false(keywords.get("skipna")):
             raise RequestRefused(
@@ -146,10 +162,7 @@ def _method_of(spec: ReductionSpec) -> Callable[..., Computation]:
 
 
 def _dims_as_numpy_gives_them(array: Any, dim: Dims, keywords: dict[str, Any]) -> Dims:
-    """Takes out of `keywords` what a call such as `np.mean(x, axis=0)` passes to the method."""
-    for name in ("axis", "dtype", "out"):
-        if keywords.get(name) is None:
-            keywords.pop(name, None)
+    """`dim`, or the dimensions of an `axis` in `keywords`, as `np.mean(x, axis=0)` passes it."""
     if "axis" not in keywords or dim is not None or array._in_xarray is not xr.DataArray:
         return dim
     axes = np.atleast_1d(keywords.pop("axis"))

@@ -134,10 +134,17 @@ class Selections(InPlace, MeetingLabels, Elementwise):
         return dim in self.indexes and self.indexes[dim].dtype.kind == "m"
 
     def isel(
-        self, indexers: Mapping[str, Any] | None = None, drop: bool = False, **by_name: Any
+        self,
+        indexers: Mapping[str, Any] | None = None,
+        drop: bool = False,
+        missing_dims: str = "raise",
+        **by_name: Any,
     ) -> Self:
         """Selects by position, as `sel` does by label. Negative positions count from the end."""
         chosen = {**(indexers or {}), **by_name}
+        if missing_dims != "raise":
+            self._template().isel(dict.fromkeys(chosen, slice(None)), missing_dims=missing_dims)
+            chosen = {dim: at for dim, at in chosen.items() if dim in self.dims}
         if not chosen:
             return copy.copy(self)
         by_xarray = {dim: at for dim, at in chosen.items() if has_gaps(at)}

@@ -32,8 +32,12 @@ _MAX_TESTED_NUMBERS = 128
 class Shorthands(Combining, Groupable):
     """The shorthands that Datasets and DataArrays share."""
 
-    def pipe(self, func: Callable[..., T], *args: Any, **kwargs: Any) -> T:
-        """`func(self, *args, **kwargs)`, which is called here and now."""
+    def pipe(
+        self, func: Callable[..., T] | tuple[Callable[..., T], str], *args: Any, **kwargs: Any
+    ) -> T:
+        """`func(self, *args, **kwargs)`, here and now. With `(func, name)`, `self` is a keyword."""
+        if isinstance(func, tuple):
+            return func[0](*args, **kwargs, **{func[1]: self})
         return func(self, *args, **kwargs)
 
     def any(self, dim: Dims = None) -> Self:
@@ -54,10 +58,12 @@ class Shorthands(Combining, Groupable):
         result: Self = functools.reduce(operator.or_, (self == number for number in numbers))
         return result
 
-    def drop_sel(self, labels: Mapping[str, Any] | None = None, **by_name: Any) -> Self:
+    def drop_sel(
+        self, labels: Mapping[str, Any] | None = None, *, errors: str = "raise", **by_name: Any
+    ) -> Self:
         """All but the elements with these labels."""
         given = {**(labels or {}), **by_name}
-        return self._take_as(lambda eager: eager.drop_sel(given), given, read=())
+        return self._take_as(lambda eager: eager.drop_sel(given, errors=errors), given, read=())
 
     def drop_isel(self, indexers: Mapping[str, Any] | None = None, **by_name: Any) -> Self:
         """All but the elements at these positions."""

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import copy
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any, Self
 
@@ -15,7 +16,8 @@ from gridshift.errors import RequestRefused
 
 def _of_result(name: str) -> Callable[..., Any]:
     def method(self: Values, *args: Any, **kwargs: Any) -> Any:
-        return getattr(self.compute(), name)(*args, **kwargs)
+        others = (own.compute() if isinstance(own, Values) else own for own in args)
+        return getattr(self.compute(), name)(*others, **kwargs)
 
     method.__name__, method.__doc__ = name, f"xarray's `{name}` of the computed result."
     return method
@@ -25,6 +27,9 @@ class Values(Relabelling):
     """The ways to get values that Datasets and DataArrays share."""
 
     to_dataframe, to_pandas, to_dict = map(_of_result, ("to_dataframe", "to_pandas", "to_dict"))
+    equals, identical, broadcast_equals, as_numpy = map(
+        _of_result, ("equals", "identical", "broadcast_equals", "as_numpy")
+    )
 
     @property
     def loc(self) -> _ByLabel:
@@ -34,6 +39,21 @@ class Values(Relabelling):
     def load(self, **options: Any) -> Any:
         """The same as `compute`. This object stays lazy, so go on with the one that is returned."""
         return self.compute(**options)
+
+    def persist(self) -> Self:
+        """The same lazy values. To keep them, use `to_zarr`, or `compute` if they are few."""
+        return copy.copy(self)
+
+    unify_chunks = persist
+
+    def close(self) -> None:
+        """Does nothing, since a lazy array holds no file open."""
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
 
 
 class ArrayValues(Values, ArraySchema):

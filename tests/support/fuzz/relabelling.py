@@ -61,3 +61,55 @@ def swap_dims(r, v, _):
     dim = dim_of(r, v)
     along = [name for name in auxiliary(v) if v.x[name].dims == (dim,)]
     return f"{v}.swap_dims({dim}={r.choice([*along * 4, gone(r, v)])!r})", KEEPS
+
+
+@step(3)
+def assign_in_place(r, v, _):
+    dim, name = dim_of(r, v), r.choice(list(v.x.coords))
+    statements = [
+        f"x[{dim!r}] = np.arange({v.x.sizes[dim]}, 0, -1) * 0.5",
+        f"x.coords[{gone(r, v)!r}] = ({dim!r}, np.arange({v.x.sizes[dim]}) % 3)",
+        f"del x[{name!r}]",
+        f"x[{name!r}].attrs['comment'] = 'seen'",
+        "x.attrs = {}",
+    ]
+    if is_array(v):
+        statements += ["x.attrs['units'] = 'm'", "x.name = 'renamed'"]
+    else:
+        first, weights = next(iter(v.x)), f"like(x, [{dim!r}], [0.5, 2, 1])"
+        statements += [f"x['added'] = {weights}", f"x[{first!r}].attrs['units'] = 'm'"]
+        statements += [f"x.update({{'added': x[{first!r}], 'number': 2.5}})"]
+    return f"changed({v}, {r.choice(statements)!r})", KEEPS
+
+
+@step(2)
+def set_index(r, v, _):
+    dim = dim_of(r, v)
+    along = [name for name in auxiliary(v) if v.x[name].dims == (dim,)]
+    calls = [f"set_index({dim}={name!r})" for name in along] + [f"reset_index({dim!r}, drop=True)"]
+    at = f"np.arange({v.x.sizes[dim]})"
+    levels = f"a{v}=({dim!r}, {at} % 3), b{v}=({dim!r}, -({at} // 3))"
+    calls.append(f"assign_coords({levels}).set_index({dim}=['a{v}', 'b{v}']).unstack({dim!r})")
+    return f"{v}.{r.choice(calls)}", KEEPS
+
+
+@step(2)
+def construct(r, v, _):
+    dim = dim_of(r, v)
+    blocks = f"{dim}={r.randint(1, min(4, v.x.sizes[dim]))}, side={r.choice(['left', 'right'])!r}"
+    return f"{v}.coarsen({blocks}, boundary='trim').construct({dim}=('a{v}', 'b{v}'))", KEEPS
+
+
+@step(2)
+def dropna(r, v, _):
+    how = r.choice(["how='any'", "how='all'", "thresh=3"])
+    return (f"{v}.dropna({dim_of(r, v)!r}, {how})", KEEPS) if v.sharp else None
+
+
+@step(2)
+def map_groups(r, v, _):
+    if not is_array(v) or "time" not in v.x.dims or v.x.time.dt.year.to_index().nunique() > 12:
+        return None
+    groups = r.choice(["groupby('time.season')", "groupby('time.year')"])
+    func = r.choice(["g", "g.isel(time=0)", "g.isel(time=slice(2))", "g.max('time')"])
+    return f"{v}.{groups}.map(lambda g: {func})", KEEPS

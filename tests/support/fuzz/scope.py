@@ -134,6 +134,12 @@ def regional(x, masks, weights, name, skipna):
     return with_axes_of(x, result)
 
 
+def changed(x, statement):
+    """A copy of `x` after a `statement` that changes it in place."""
+    exec(statement, scope := {"x": x.copy(), "np": np, "like": like})
+    return scope["x"]
+
+
 def named(lazy):
     return lazy.rename("x") if isinstance(lazy, gridshift.DataArray) else lazy
 
@@ -163,6 +169,6 @@ def namespace(module, sources, options=None):
         return gridshift.source(result.x, temp_store=sources["home"])
 
     functions = [like, each, runs, trend, cov, dot, index, last_minus_first, reversed_plus, rolled]
-    functions += [labels_at, regional, regridded, spread_over, apply]
+    functions += [labels_at, regional, regridded, spread_over, apply, changed]
     names = {own.__name__: own for own in [*functions, appended, chunk, sent, computed, stored]}
     return {"np": np, "pd": pd, "xr": xr, "M": module, **names, **sources}
