@@ -161,6 +161,8 @@ def test_new_values_reach_a_dataset_without_their_labels(store):
         ".set_index(time=['year', 'month']).unstack()",
         "ds.t.assign_coords(odd=('lon', [1, 0, 1, 0])).set_index(lon=['code', 'odd']).unstack()",
         "ds.reset_coords()",
+        "ds.set_coords('mask').t",
+        "ds.set_coords('mask').reset_coords('mask')",
         "ds.rename_vars(t='heat', code='number')",
         "ds.rename_vars(lat='y')",
         "ds.rename_dims(lat='y')",
@@ -220,6 +222,9 @@ def test_a_method_keeps_the_books_as_xarrays_does(store, code):
         "ds.u[[0, 1, 30]].resample(time='YS').map(lambda group: group.isel(time=-1))",
         "lib.concat([group.max('time') + year for year, group in ds.u.groupby('time.year')], 'n')",
         "ds.u.groupby('time.season')['JJA'] + len(ds.resample(time='YS'))",
+        "ds.u.groupby_bins('lat', [0, 15, 25]).map(lambda group: group - group.mean('lat'))",
+        "ds.u.groupby_bins('lat', [0, 15, 17, 40], labels=[1, 2, 3]).map(lambda g: g.mean('lat'))",
+        "ds.groupby(time=groupers.SeasonGrouper(['DJFM', 'MAMJ'])).max()",
         "ds.u.groupby(time=groupers.TimeResampler('QS-DEC')).mean()",
         "ds.u.groupby(time=groupers.SeasonGrouper(['JF', 'MAM', 'JJAS', 'OND'])).mean()",
         "ds.u.groupby(time=groupers.SeasonGrouper(['DJFM', 'MAMJ'])).max()",
@@ -249,7 +254,9 @@ def test_a_call_gives_xarrays_values(store, code):
         ("ds.t.dropna('time')", "selects nothing"),
         ("ds.u.stack(z=[...], create_index=False).groupby('z').map(abs)", "gridshift.apply"),
         ("ds.u.mean(axis=3)", "axis"),
-        ("ds.u.cumsum('time', skipna=False)", "skipna"),
+        ("ds.coords['land'] = ds.mask; ds.land.attrs['a'] = 1", "lazy coordinate"),
+        ("ds.coords['band'] = 'lat', [*'abc']; ds.band.attrs['a'] = 1", "cannot be stored"),
+        ("ds.groupby('mask').map(abs)", "key in memory"),
         ("ds.u.mean('time', keepdims=True)", "keepdims"),
         ("ds['season'] = ds.time.dt.season", "Make it a coordinate"),
         ("ds.u.resample(time='YS').mean().clip(1, 2, 3)", "clip"),
@@ -271,6 +278,21 @@ def test_a_job_fails_if_other_labels_would_be_dropped_by_now(tmp_path, step, val
     data.to_zarr(path, mode="r+", consolidated=False, write_empty_chunks=True)
     with pytest.raises(gridshift.JobFailed, match="has changed since dropna"):
         lazy.compute(memory="256MiB", threads=1)
+
+
+def test_a_valid_range_can_be_removed(tmp_path):
+    DS.u.assign_attrs(valid_range=[0, 99]).to_netcdf(tmp_path / "in.nc")
+    array = gridshift.open_dataarray(tmp_path / "in.nc")
+    del array.attrs["valid_range"]
+    assert array.attrs == array.compute().attrs == DS.u.attrs
+
+
+def test_an_append_keeps_the_encoding_of_its_store(store, tmp_path):
+    array, options = gridshift.source(store).u, {"memory": "256MiB", "threads": 1}
+    array[:12].to_zarr(tmp_path / "out.zarr", **options)
+    array.encoding.update(dtype="int16", scale_factor=10.0, _FillValue=-1)
+    stored = array[12:].to_zarr(tmp_path / "out.zarr", append_dim="time", **options)
+    np.testing.assert_array_equal(stored.u, DS.u)
 
 
 def test_an_encoding_that_was_set_is_written(store, tmp_path):

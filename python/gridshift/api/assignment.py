@@ -9,7 +9,7 @@ from __future__ import annotations
 import copy
 import functools
 from collections.abc import Callable, Hashable, Mapping
-from typing import Any, Self
+from typing import Any, Self, cast
 
 import xarray as xr
 
@@ -33,6 +33,10 @@ class Assignment(Relabelling):
         """The attributes that the result will have."""
         return views.LiveDict(self._template().attrs, self._change_attributes)
 
+    @attrs.setter
+    def attrs(self, new: Mapping[str, Any]) -> None:
+        cast(views.LiveDict, self.attrs).replace(new)
+
     @property
     def encoding(self) -> dict[str, Any]:
         """How the values will be stored, unless `to_zarr` or `to_netcdf` is told otherwise."""
@@ -42,11 +46,13 @@ class Assignment(Relabelling):
         planned = self._describe().parts[name][self._place(name)[1]].encoding
         return views.LiveDict(encoding.shown(variable.node, planned), self._change_encoding)
 
+    @encoding.setter
+    def encoding(self, new: Mapping[str, Any]) -> None:
+        cast(views.LiveDict, self.encoding).replace(new)
+
     def __setattr__(self, name: str, value: Any) -> None:
-        if name in ("attrs", "encoding"):
-            getattr(self, name).replace(value)
-        elif name.startswith("_"):
-            super().__setattr__(name, value)
+        if name in ("attrs", "encoding") or name.startswith("_"):
+            object.__setattr__(self, name, value)
         else:
             raise RequestRefused(
                 f"{name} of a lazy array cannot be set in place\n"

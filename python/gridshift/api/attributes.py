@@ -18,6 +18,10 @@ Edit = Callable[[Variable], Variable]
 def attribute_edit(old: Mapping[Any, Any], new: Mapping[Any, Any]) -> Edit:
     """What gives a variable that has the `old` attributes the `new` ones."""
     before, after = plain_attributes(old), plain_attributes(new)
+    if (before.keys() - after.keys()) & {*VALID_RANGE}:  # A copy would keep it, as its packing.
+        return lambda variable: with_more_attributes(
+            variable.with_quantity(None).without_attributes(), after
+        )
     if before.keys() - after.keys():
         return lambda variable: with_more_attributes(variable.without_attributes(), after)
     added = {key: value for key, value in after.items() if (key, value) not in before.items()}

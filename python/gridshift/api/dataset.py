@@ -8,14 +8,11 @@ import functools
 from collections.abc import (
     Callable,
     Container,
-    Hashable,
     ItemsView,
-    Iterable,
     Iterator,
     KeysView,
     Mapping,
     Sequence,
-    ValuesView,
 )
 from dataclasses import replace
 from types import MappingProxyType
@@ -43,7 +40,6 @@ from gridshift.api.combining import as_one_array
 from gridshift.api.computation import Computation, template_of
 from gridshift.api.expressions import call
 from gridshift.api.grouping import GroupBy
-from gridshift.api.in_place import METADATA
 from gridshift.api.indexers import as_names
 from gridshift.api.interpolation import Interpolating
 from gridshift.api.left_operands import accept_lazy_operands
@@ -55,8 +51,9 @@ from gridshift.api.reductions import Dims, NotSupported, is_false
 from gridshift.api.registry import reductions
 from gridshift.api.regridding import Regridding
 from gridshift.api.rolling import AlongSeries
-from gridshift.api.shorthands import ArrayShorthands, DatasetShorthands, Shorthands
+from gridshift.api.shorthands import ArrayShorthands, Shorthands
 from gridshift.api.stacked_index import check_stacks_agree
+from gridshift.api.updating import Updating, check_names
 from gridshift.api.values import ArrayValues, Values
 from gridshift.api.variable import Aggregate, Variable
 from gridshift.api.weighted_regions import WeightedRegions
@@ -189,7 +186,9 @@ class Lazy(Shorthands, AlongSeries, Positions, Values, Coarsenable, Interpolatin
         if not (host and own and isinstance(own.origin, Variable)) or own.lost_in:
             return super()._coordinate(name)
         labelled = [key for key, it in self.coords.variables.items() if {*it.dims} <= {*own.dims}]
-        return DataArray._of({name: own.variable(host).with_coordinates(labelled, of=host)})
+        array = DataArray._of({name: own.variable(host).with_coordinates(labelled, of=host)})
+        array._is_coordinate = True
+        return array
 
     def _renamed(self, names: Mapping[str, str]) -> Self:
         new = xr.Dataset(coords=dict.fromkeys(names.values(), 0))
@@ -359,7 +358,7 @@ class DataArray(Lazy, ArrayShorthands, ArrayValues):
         return array
 
 
-class Dataset(Lazy, DatasetShorthands):
+class Dataset(Lazy, Updating):
     """Several lazy variables, which one job computes together."""
 
     _in_xarray: ClassVar[type] = xr.Dataset
@@ -372,7 +371,7 @@ class Dataset(Lazy, DatasetShorthands):
         coords: Mapping[str, Any] | None = None,
         attrs: Mapping[str, Any] | None = None,
     ) -> None:
-        _check_names(data_vars)
+        check_names(data_vars)
         lazy = {name: own for name, own in data_vars.items() if isinstance(own, DataArray)}
         if not lazy:
             raise RequestRefused("a job needs at least one variable that is a lazy DataArray")
@@ -462,8 +461,12 @@ class Dataset(Lazy, DatasetShorthands):
                 return views.coordinates_of(alone.set_coords(key), self)[key]
         names = (key,) if isinstance(key, str) else tuple(key)
         if not isinstance(key, str) and set(names) - set(self):  # Coordinates come along anyway.
-            names = tuple(name for name in names if name in self._written or name not in self.coords)
-            dims = {dim for name in names if name in self._written for dim in self._written[name].dims}
+            names = tuple(
+                name for name in names if name in self._written or name not in self.coords
+            )
+            dims = {
+                dim for name in names if name in self._written for dim in self._written[name].dims
+            }
             if any({*self.coords[name].dims} - dims for name in {*key} - {*names}):
                 raise RequestRefused(f"a coordinate among {key} would belong to no variable")
         if not names or not set(names) <= set(self):
@@ -487,80 +490,6 @@ class Dataset(Lazy, DatasetShorthands):
             if name in as_names(key):
                 return RequestRefused(escape(f"{name} cannot be read: {reason}"))
         return RequestRefused(f"there is no variable {key!r}; choose from {list(self)}")
-
-    def assign(self, variables: Mapping[str, Any] | None = None, **by_name: Any) -> Dataset:
-        """The Dataset with more variables: lazy arrays, or anything that xarray takes.
-
-        As in xarray, a function gets the Dataset as it was before the call.
-        """
-        given = {**(variables or {}), **by_name}
-        given = {name: own(self) if callable(own) else own for name, own in given.items()}
-        _check_names(given)
-        self = copy.copy(self)
-        for name, value in given.items():
-            if name not in self._written and (name in self.dims or name in self.coords):
-                self = self.assign_coords({name: value})
-                continue
-            if not isinstance(value, Lazy):
-                value = self._meeting(value)._with_small(name, value)[name]
-            if not isinstance(value, DataArray):
-                raise RequestRefused(f"cannot assign {name}: a variable must be one DataArray")
-            added = joins.as_assigned(self, name, Dataset({name: value})[name])
-            self._put_together(self._written | {name: added})
-            self._unreadable = _without(self._unreadable, [name])
-        return self
-
-    def _with_small(self, name: str, value: Any) -> Dataset:
-        """The Dataset with a `value` that is in memory, which xarray aligns with the labels."""
-        spare = self.rename({name: f"former {name}"}) if name in self._written else self
-        return spare._as_xarray_does(f"assign {name}", lambda x: x.assign({name: value}))
-
-    def update(self, other: Mapping[str, Any] | Dataset) -> None:
-        """Adds or replaces variables and coordinates in place."""
-        given = dict(other.items())
-        updated = self.assign(given)
-        if isinstance(other, xr.Dataset):
-            lacking = other.coords.keys() - updated.coords.keys()
-            updated = updated.assign_coords({name: other[name] for name in lacking})
-        self._become(updated)
-        for name in self._written:
-            self._stop_sharing(name, *([] if name in given else [[METADATA]]))
-
-    def __setitem__(self, key: Any, value: Any) -> None:
-        if isinstance(key, list) and isinstance(value, Dataset | xr.Dataset):
-            value = [*value.data_vars.values()]
-        if isinstance(key, list) and isinstance(value, list) and len(key) == len(value):
-            return self.update(dict(zip(key, value, strict=True)))
-        if not isinstance(key, str) or callable(value):
-            views.refuse_change()
-        self.update({key: value})
-
-    def merge(self, other: Any, **options: Any) -> Dataset:
-        """`gridshift.merge` of this Dataset and `other`, which may also be a dict of variables."""
-        from gridshift.api.merge import merge
-
-        return merge([self, other], **options)
-
-    def get(self, name: str, default: Any = None) -> Any:
-        """The variable or the coordinate `name`, or else the `default`."""
-        return default if name not in self else self[name]  # noqa: SIM401
-
-    def values(self) -> ValuesView[DataArray]:
-        """The lazy variables."""
-        return self.data_vars.values()
-
-    @property
-    def variables(self) -> Mapping[str, Any]:
-        """The variables and the coordinates by name, each as a DataArray."""
-        return MappingProxyType({name: self[name] for name in (*self, *self.coords)})
-
-    def map(
-        self, func: Callable[..., Any], keep_attrs: Any = None, args: Any = (), **kwargs: Any
-    ) -> Dataset:
-        """The Dataset of `func(variable, *args, **kwargs)`. It gets each lazy variable here."""
-        results = {name: func(array, *args, **kwargs) for name, array in self.items()}
-        mapped = Dataset(results, attrs={} if is_false(keep_attrs) else self.attrs)
-        return mapped._made_of(self)
 
     def fillna(self, value: Any) -> Self:
         """The elements, with `value` in place of NaN. A variable that `value` lacks is kept."""
@@ -610,7 +539,7 @@ class Dataset(Lazy, DatasetShorthands):
         variables = {names.get(name, name): it for name, it in renamed._written.items()}
         if len(variables) < len(self):
             raise RequestRefused("two of the variables would have the same name")
-        _check_names(variables)
+        check_names(variables)
         is_joined = renamed._joined is renamed._written
         renamed._written, renamed._joined = variables, variables if is_joined else None
         return renamed
@@ -618,14 +547,6 @@ class Dataset(Lazy, DatasetShorthands):
 
 def _without(by_name: Mapping[str, Any], names: Container[str]) -> dict[str, Any]:
     return {name: own for name, own in by_name.items() if name not in names}
-
-
-def _check_names(names: Iterable[Hashable]) -> None:
-    for name in names:
-        if not isinstance(name, str) or "/" in name:
-            raise RequestRefused(
-                f"cannot name a variable {name!r}\n  A variable needs a name without a slash."
-            )
 
 
 @functools.lru_cache(maxsize=1)
@@ -647,7 +568,7 @@ def as_lazy(operand: Any, beside: Sequence[Any] = ()) -> Any:
     if lazy := [other for other in lazies if isinstance(other, Lazy)]:
         operand = without_coordinates_of(lazy[0]._template, operand)
     if isinstance(operand, xr.Dataset):
-        _check_names(operand)
+        check_names(operand)
         return Dataset._of({str(name): literal(array) for name, array in operand.items()})
     if not operand.ndim and not operand.coords:
         return operand

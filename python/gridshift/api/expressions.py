@@ -50,8 +50,10 @@ _PASS_VALUES_ON = _names(
     "min max positive negative absolute maximum minimum fmax fmin where mask ffill bfill first last"
 )
 _KEEP_UNITS = _names(
-    "where mask maximum minimum fmax fmin float32 float64 int8 int16 int32 int64 uint8 uint16 uint32"
+    "where mask maximum minimum fmax fmin "
+    "float32 float64 int8 int16 int32 int64 uint8 uint16 uint32"
 )
+"""The functions whose results are in the units of their values, if those are one array."""
 _SHORT_INTEGERS = _names("int8 uint8 uint16 uint32 uint64")
 """The types that ordinary arithmetic leaves, as a negative difference does."""
 _ENDS_IN_A_SUM = re.compile(r": (sum|mean)( (within|over) \w+)?( \([^()]*\))?$")
@@ -107,7 +109,9 @@ def with_units_kept(result: Variable, function: str, operands: Sequence[Any]) ->
     if function not in _KEEP_UNITS or sum(isinstance(own, Variable) for own in values) != 1:
         return result
     node, (like,) = result.node, result.node.value_inputs()
-    if like.op == "map" and not (like.fields.get("keeps_quantity") or like.fields.get("attributes")):
+    if like.op == "map" and not (
+        like.fields.get("keeps_quantity") or like.fields.get("attributes")
+    ):
         return result  # It has none to keep.
     fields = {**node.fields, "keeps_quantity": True}
     return replace(result, node=replace(node, fields=fields, inputs=(*node.inputs, like)))

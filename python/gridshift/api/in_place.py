@@ -17,6 +17,7 @@ import xarray as xr
 
 from gridshift.api.computation import Computation
 from gridshift.api.variable import Variable
+from gridshift.errors import RequestRefused
 
 HolderT = TypeVar("HolderT", bound="InPlace")
 
@@ -41,6 +42,8 @@ class InPlace(Computation):
     """The operators that change a lazy array."""
 
     _in_xarray: ClassVar[type]
+    _is_coordinate = False
+    """Whether this is another object's lazy coordinate, which a change would not reach."""
 
     __iadd__, __isub__ = _in_place(operator.add), _in_place(operator.sub)
     __imul__, __itruediv__ = _in_place(operator.mul), _in_place(operator.truediv)
@@ -50,7 +53,11 @@ class InPlace(Computation):
 
     def __getstate__(self) -> dict[str, Any]:
         """A copy shares nothing."""
-        return {key: value for key, value in vars(self).items() if key != "_holders"}
+        return {
+            key: value
+            for key, value in vars(self).items()
+            if key not in ("_holders", "_is_coordinate")
+        }
 
     def _with_equal_labels(self, other: Any) -> tuple[Any, ...]:
         """This object and `other`. They are refused if their labels differ."""
@@ -109,6 +116,11 @@ class InPlace(Computation):
     def _edit_shared(self, edit: Callable[[Variable], Variable]) -> None:
         """Makes an `edit` of this DataArray's metadata, in all objects that share those."""
         (own,) = self._written
+        if self._is_coordinate:
+            raise RequestRefused(
+                f"the lazy coordinate {own} cannot be changed in place\n"
+                "  Change its copy(), and assign that."
+            )
         for (_, name), holder in list(self._holders_of(own, METADATA).items()):
             holder._edit(name, edit)
 

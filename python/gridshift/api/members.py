@@ -37,12 +37,16 @@ class Members:
 
     @functools.cached_property
     def _in_xarray(self) -> Any:
-        given = [*self.args, *self.kwargs.values()]
-        keys = [key for own in given for key in (own if isinstance(own, list | tuple) else [own])]
-        if any(isinstance(key, Relabelling) for key in keys):
+        given = [*self.args[:1], self.kwargs.get("group"), *self.kwargs]
+        keys = [
+            key for own in given for key in (own if isinstance(own, list | tuple | dict) else [own])
+        ]
+        if any(isinstance(self.array._values_of_key(key), Relabelling) for key in keys):
             raise RequestRefused("the members of groups need a key in memory\n  Compute the key.")
-        group = lambda x: getattr(numbered(x), self.method)(*self.args, **self.kwargs)  # noqa: E731
-        return self.array._expected(f"list the members of this {self.method}", group)
+        return self.array._expected(
+            f"list the members of this {self.method}",
+            lambda like: getattr(numbered(like), self.method)(*self.args, **self.kwargs),
+        )
 
     @functools.cached_property
     def dim(self) -> str:
@@ -149,6 +153,8 @@ def _in_former_places(members: Members, joined: Any) -> Any:
 def _under_labels(members: Members, joined: Any) -> Any:
     """The `joined` results, of which each group has given one element, under the groups' labels."""
     layout = members.layout()
+    if any(index.dtype.name.startswith("interval") for index in layout.indexes.values()):
+        raise RequestRefused("map labels no result by intervals\n  Give the bins labels.")
     joined = joined.drop_vars([*layout.dims], errors="ignore")
     labelled = joined.isel({_NUMBER: layout.fillna(0).astype(int)})
     labelled = labelled.where(layout.notnull()) if layout.isnull().any() else labelled

@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterable
 from dataclasses import replace
 from inspect import Parameter, Signature
 from types import EllipsisType, MethodType
-from typing import Any, ClassVar, TypeAlias, TypedDict, Unpack
+from typing import Any, ClassVar, TypeAlias, TypedDict, Unpack, cast
 
 import numpy as np
 import xarray as xr
@@ -23,10 +23,12 @@ Dims: TypeAlias = str | Iterable[str] | EllipsisType | None
 _OF_FLOX = ("map-reduce", "cohorts", "blockwise")
 _IN_PLACE_OF = {
     **dict.fromkeys(
-        ["data", "variable"], "Pass on the lazy array itself. Its values are in compute() or values."
+        ["data", "variable"],
+        "Pass on the lazy array itself. Its values are in compute() or values.",
     ),
     **dict.fromkeys(
-        ["chunks", "chunksizes"], 'The source\'s are in encoding["chunks"], and the job\'s in plan().'
+        ["chunks", "chunksizes"],
+        "The source's are in encoding[\"chunks\"], and the job's in plan().",
     ),
     **dict.fromkeys(["set_xindex", "drop_indexes"], "sel takes any coordinate of one dimension."),
 }
@@ -150,7 +152,9 @@ def _method_of(spec: ReductionSpec) -> Callable[..., Computation]:
             raise RequestRefused(f"{spec.name} always skips missing values\n  Use fillna first.")
         call = ":".join([spec.name, *(f"{name}={_text(value)}" for name, value in given.items())])
         is_listed = any(np.ndim(value) > 0 for value in given.values())
-        return array._reduce(replace(_aggregate([call], keywords), listed_q=is_listed), dim)
+        return array._reduce(
+            replace(_aggregate([call], cast(Keywords, keywords)), listed_q=is_listed), dim
+        )
 
     described = [
         f"`{parameter.name}` is {parameter.help}." for parameter in spec.parameters.values()

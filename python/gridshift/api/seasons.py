@@ -65,8 +65,8 @@ class Seasons(GroupBy):
         if not isinstance(reduced, Groupable):
             raise RequestRefused("seasons take one reduction at a time\n  Merge the results.")
         (name,), seasons = self._labels.dims, cast(Any, reduced)
-        if self._overlap and name != self._dim:  # xarray then puts the seasons last.
-            seasons = seasons.transpose(..., name)
+        if self._overlap and name != self._dim and seasons._in_xarray is xr.DataArray:
+            seasons = seasons.transpose(..., name)  # As xarray has them.
         return cast(Computation, seasons.reindex({name: self._labels}))
 
     def _ungrouped(self, operands: Any, is_operator: bool) -> list[Any]:
