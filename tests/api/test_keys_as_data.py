@@ -158,6 +158,8 @@ def test_the_counts_are_stored_beside_the_groups(both, cluster, tmp_path):
         "x.isel(lon=xr.DataArray([[1, 2], [8, 1]], dims=['a', 'b']))",
         "x.shift(lon=1).resample(time='MS').max()",
         "x.transpose().isel(lon=[2]).squeeze('lon')",
+        "x.weighted(xr.DataArray(np.arange(40), dims='time')).mean('time')",
+        "x.diff('lon').diff('lat', label='lower')",
         "x.drop_vars('z')",
         "x.z",
     ],

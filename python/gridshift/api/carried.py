@@ -23,7 +23,7 @@ from gridshift.api.variable import DUMMY_DIM, Aggregate, Variable, in_one_source
 from gridshift.errors import RequestRefused
 
 _KEEP_POSITIONS = {"series", "rechunk", "pick", "map"}
-_KEEP_COORDINATES = {"reorder", "expand", "attributes", "drop_attributes"}
+_KEEP_COORDINATES = {"reorder", "expand", "index", "share", "attributes", "drop_attributes"}
 
 
 @dataclass(frozen=True, eq=False)
@@ -106,10 +106,23 @@ def taking_over(variable: Variable, names: Collection[str], of: Variable) -> Var
     carried = {name: own for name, own in carried_by(of.node).items() if name in names}
     planned = [name for name in names if name not in carried]
     variable = variable.relabel({"assign": planned}, of) if planned else variable
+    return _carrying_all(variable, carried, of)
+
+
+def sharing(variable: Variable, of: Variable) -> Variable:
+    """`variable` with the coordinates that `of` carries, unless it carries one of that name."""
+    known = carried_by(variable.node)
+    lacking = {name: own for name, own in carried_by(of.node).items() if name not in known}
+    return _carrying_all(variable, lacking, of)
+
+
+def _carrying_all(variable: Variable, carried: Mapping[str, Carried], of: Variable) -> Variable:
+    """`variable` with those of some coordinates `of` another array that fit it."""
     for name, own in carried.items():
-        if own.steps:  # They name the sources as `of` does.
-            own = replace(own, origin=own.variable(of), steps=())
-        variable = carrying(variable, name, own)
+        if {*own.dims} <= {*variable.dims} and name not in variable.dims:
+            if own.steps:  # They name the sources as `of` does.
+                own = replace(own, origin=own.variable(of), steps=())
+            variable = carrying(variable, name, own)
     return variable
 
 
@@ -144,6 +157,8 @@ def _passed_on(node: Node) -> dict[str, Carried]:
     passed = {}
     for name in dict.fromkeys(name for own in each for name in own):
         first, *others = (own[name] for own in each if name in own)
+        if {*first.dims} & {*node.fields.get("by_position", ())}:
+            others = []
         # As in xarray, a coordinate goes if the operands disagree about it.
         if all(_are_equal(first, other) for other in others) and (moved := _through(node, first)):
             passed[name] = moved
@@ -161,9 +176,8 @@ def _through(node: Node, coordinate: Carried) -> Carried | None:
     """What `node` makes of a `coordinate` of its input. None if xarray drops it."""
     fields, dims = node.fields, coordinate.dims
     change = fields.get("change", {})
-    if node.op in _KEEP_POSITIONS or _KEEP_COORDINATES & {
-        *([change] if isinstance(change, str) else change)
-    }:
+    kinds = [change] if isinstance(change, str) else change
+    if node.op in _KEEP_POSITIONS or not _KEEP_COORDINATES.isdisjoint(kinds):
         return coordinate
     if reduced := {*dims} & {*(fields.get("over") or ())}:
         blocks = {dim: own for dim, own in (fields.get("blocks") or {}).items() if dim in dims}
@@ -191,7 +205,8 @@ def _through(node: Node, coordinate: Carried) -> Carried | None:
         step = functools.partial(Variable.squeezed, dims=gone)
         kept = [dim for dim in dims if dim not in gone]
         return coordinate._indexed(node, dict.fromkeys(gone, 0), step, kept)
-    return None if node.op == "sparse_weights" else replace(coordinate, lost_in=node.op)
+    is_dropped = node.op == "sparse_weights" or "split" in change
+    return None if is_dropped else replace(coordinate, lost_in=node.op)
 
 
 def _selected(node: Node, coordinate: Carried) -> Carried | None:
@@ -238,7 +253,7 @@ def of_all(variables: Collection[Variable]) -> dict[str, tuple[Variable, Carried
     found: dict[str, tuple[Variable, Carried]] = {}
     for variable in variables:
         for name, own in carried_by(variable.node).items():
-            if {*own.dims} <= {*variable.dims}:
+            if {*own.dims} <= {*variable.dims} and name not in variable.dims:
                 found.setdefault(name, (variable, own))
     return found
 

@@ -112,7 +112,12 @@ class Variable:
         """The same values, with a `change` of their schema that leaves `dims` as they are."""
         variables = in_one_source([self, other]) if other else [self]
         inputs = tuple(variable.node for variable in variables)
-        return replace(variables[0], node=Node("relabel", {"change": change}, inputs))
+        changed = replace(variables[0], node=Node("relabel", {"change": change}, inputs))
+        if change == "share" and other and other.node.may_carry:
+            from gridshift.api.carried import sharing
+
+            return sharing(changed, other)
+        return changed
 
     def transposed(self, dims: Sequence[str], with_coordinates: bool = False) -> Variable:
         """The same values with their dimensions in the order of `dims`, which has them all."""
