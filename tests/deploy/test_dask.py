@@ -186,12 +186,15 @@ def test_up_says_that_it_waits_for_workers(client, tmp_path):
 
 
 def test_each_worker_gets_one_node_with_its_budgets(client, tmp_path):
-    nodes = up(client, tmp_path / "cluster", "--scratch-budget=1GiB")["nodes"]
+    nodes = up(client, tmp_path / "cluster", "--scratch-budget=1GiB", "--https=127.0.0.1:0")[
+        "nodes"
+    ]
 
     processes = [psutil.Process(node["pid"]) for node in nodes]
     assert sorted(node.ppid() for node in processes) == sorted(worker_pids(client).values())
     for node in nodes:
         assert (node["threads"], node["scratch_bytes"]) == (2, 2**30)
+        assert node["https"]["url"].startswith("https://127.0.0.1:")
         assert MEMORY_LIMIT / 2 < node["memory_bytes"] < MEMORY_LIMIT
     for directory in client.run(lambda dask_worker: dask_worker.local_directory).values():
         assert len(list(Path(directory, "gridshift").iterdir())) == 1

@@ -38,7 +38,8 @@ def test_queries_answer_as_the_commands_do(site):
     assert (greeting["api"], greeting["user"]) == (1, "ada")
     assert greeting["reductions"] == gridshift("reductions")["reductions"]
     assert api.query("describe", source=site.era) == gridshift("describe", site.era)
-    assert api.query("describe", source=site.era, options={"no_dates": True})["dates"] == {}
+    options = {"no_dates": True, "extra_bytes": "padding", "time_overlaps": "allow"}
+    assert api.query("describe", source=site.era, options=options)["dates"] == {}
     assert api.query("schema", source=site.era, plan=plan) == gridshift("schema", site.era, *MEAN)
     for option in ("recipes", "files"):
         asked = api.query("schema", source=site.era, plan=plan, options={option: True})

@@ -17,6 +17,7 @@ from playwright.sync_api import expect
 from prometheus_client.parser import text_string_to_metric_families
 
 from support import BINARY, MAIN_JOB, gridshift, wait_until
+from support.clients.https import HTTPS
 from support.clients.page import ask, browser, chromium, get
 from support.data.archives import synthetic, weather, write
 from support.data.oracle import open_zarr
@@ -95,6 +96,17 @@ def test_any_node_serves_the_page_even_after_the_coordinator_is_lost(new_cluster
     wait_until(lambda: len(cluster.status()["nodes"]) == 2, "both to follow a successor")
     link.click()
     expect(tab.locator("#summary")).to_contain_text("2 nodes")
+
+
+def test_any_node_serves_the_page_over_https(new_cluster, tab, tmp_path):
+    cluster = new_cluster(1)
+    cluster.add(1, HTTPS)
+    cluster.run(SMALL, tmp_path / "p90.zarr", *MAIN_JOB)
+    trusting = tab.context.browser.new_page(ignore_https_errors=True)
+    trusting.goto(page := cluster.status()["page"])
+    assert page.startswith("https://")
+    expect(trusting.locator("#summary")).to_contain_text("2 nodes")
+    expect(trusting.locator("canvas").first).to_be_visible()
 
 
 def test_the_page_shows_nothing_without_its_key(cluster, tab):

@@ -109,7 +109,7 @@ def test_connections_that_say_nothing_more_shut_out_nobody(shared, kind):
 
 
 def test_one_users_queries_of_a_silent_store_hold_up_nobody_else(new_cluster, tmp_path):
-    shared = MultiUserCluster(new_cluster(1, HTTPS), tmp_path)
+    shared = MultiUserCluster(new_cluster(1, HTTPS, "--memory=2GiB"), tmp_path)
     zarr.consolidate_metadata(shared.era)
     ada, asked, may_go_on = shared.api("ada"), set(), threading.Event()
 

@@ -29,7 +29,9 @@ const MEMORY_BYTES_PER_CONNECTION: u64 = 2 << 20;
 const MIN_CONNECTIONS: usize = 64;
 const MAX_CONNECTIONS: usize = 2048;
 const MAX_CALLS_PER_USER: usize = 128;
-/// How many of one user's queries run at once. The others wait.
+/// One user may run a query at once for each so many bytes of the node's budget, which is twice what a
+/// subprocess may take. Their further queries wait.
+const MEMORY_BYTES_PER_QUERY: u64 = 512 << 20;
 const MAX_QUERIES_PER_USER: usize = 4;
 /// How many of one user's calls wait at the coordinator at once, which allows a user 64 calls from all
 /// nodes together. The others take turns with them.
@@ -116,9 +118,10 @@ impl Limits {
     }
 
     fn of_user(&self, caller: &Caller) -> Arc<UserLimits> {
+        let queries = (self.budgets.capacity.memory_bytes / MEMORY_BYTES_PER_QUERY) as usize;
         let new = || UserLimits {
             memory: MemoryPool::new(self.user_memory_bytes),
-            queries: Semaphore::new(MAX_QUERIES_PER_USER),
+            queries: Semaphore::new(queries.clamp(1, MAX_QUERIES_PER_USER)),
             watches: Semaphore::new(MAX_WATCHES_PER_USER),
             status: Semaphore::new(1),
         };

@@ -1,6 +1,6 @@
 //! Accepts the connections of the HTTPS API, and speaks TLS and HTTP/1.1 on them.
 
-use std::{convert::Infallible, io, os::unix::net::UnixDatagram, sync::Arc, time::Duration};
+use std::{convert::Infallible, io, os::unix::net::UnixListener, sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use gridshift_scheduler::HttpsEndpoint;
@@ -41,7 +41,7 @@ pub(crate) struct HttpsListener {
     tcp: TcpListener,
     tls: TlsAcceptor,
     pub endpoint: HttpsEndpoint,
-    _claim: UnixDatagram,
+    _claim: UnixListener,
 }
 
 impl HttpsListener {

@@ -18,6 +18,7 @@ mod fuzz;
 mod jobs;
 mod limits;
 mod listener;
+mod pacing;
 mod port;
 mod query;
 mod query_runner;

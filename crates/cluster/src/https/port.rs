@@ -9,12 +9,12 @@ use std::{
     net::SocketAddr,
     os::{
         linux::net::SocketAddrExt,
-        unix::net::{self, UnixDatagram},
+        unix::net::{self, UnixListener},
     },
 };
 
 use gridshift_storage::Location;
-use tokio::net::TcpSocket;
+use tokio::net::{TcpSocket, UnixStream};
 
 use crate::{Error, auth::Identity};
 
@@ -44,30 +44,43 @@ impl SharedPort {
     }
 
     /// Claims the port for `cluster`, for as long as the returned marker is held.
-    pub(super) async fn claim(&self, cluster: &Location) -> Result<UnixDatagram, Error> {
+    pub(super) async fn claim(&self, cluster: &Location) -> Result<UnixListener, Error> {
         let certificate = Identity::load(cluster).await?.certificate;
         let own = format!("{:016x}", xxhash_rust::xxh3::xxh3_64(&certificate));
         let claim = async {
             let name = format!("{MARKER_PREFIX}{}/{own}/{:x}", self.address, rand::random::<u64>());
-            let marker = UnixDatagram::bind_addr(&net::SocketAddr::from_abstract_name(name)?)?;
+            let marker = UnixListener::bind_addr(&net::SocketAddr::from_abstract_name(name)?)?;
             let sockets = tokio::fs::read("/proc/net/unix").await.unwrap_or_default();
-            let is_rival = |line: &str| self.claimant_in(line).is_some_and(|other| other != own);
-            if String::from_utf8_lossy(&sockets).lines().any(is_rival) {
-                return Err(io::Error::new(ErrorKind::AddrInUse, "another cluster listens there"));
+            for line in String::from_utf8_lossy(&sockets).lines() {
+                let name = line.split_once('@').unwrap_or_default().1;
+                if self.claimant_in(name).is_some_and(|other| other != own)
+                    && is_own_accounts(name).await
+                {
+                    return Err(io::Error::new(
+                        ErrorKind::AddrInUse,
+                        "another cluster listens there",
+                    ));
+                }
             }
             Ok(marker)
         };
         claim.await.map_err(|cause| failed(self.address, cause))
     }
 
-    /// The cluster that claims this port in a `line` of the kernel's list of Unix sockets.
-    fn claimant_in<'a>(&self, line: &'a str) -> Option<&'a str> {
-        let mut parts = line.split_once(MARKER_PREFIX)?.1.split('/');
+    /// The cluster that claims this port by the marker with this `name`.
+    fn claimant_in<'a>(&self, name: &'a str) -> Option<&'a str> {
+        let mut parts = name.strip_prefix(MARKER_PREFIX)?.split('/');
         let (own, other) = (self.address, parts.next()?.parse::<SocketAddr>().ok()?);
         let overlaps =
             own.ip() == other.ip() || own.ip().is_unspecified() || other.ip().is_unspecified();
         parts.next().filter(|_| overlaps && own.port() == other.port())
     }
+}
+
+/// Whether this account holds the marker `name`. Any account can take any name, but share no port with us.
+async fn is_own_accounts(name: &str) -> bool {
+    let holder = UnixStream::connect(format!("\0{name}")).await.and_then(|link| link.peer_cred());
+    holder.is_ok_and(|holder| holder.uid() == rustix::process::geteuid().as_raw())
 }
 
 pub(super) fn failed(address: SocketAddr, cause: io::Error) -> Error {

@@ -13,6 +13,7 @@ use gridshift_plan::LogicalPlan;
 use gridshift_runtime::{Rpc, SandboxCall};
 use gridshift_scheduler::{Forecast, ForecastRequest};
 use gridshift_storage::{Location, StoreProvider, WithoutPrivateResults};
+use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
@@ -24,8 +25,6 @@ use crate::{
     results::{OpenBody, OpenResult, ReadError, permit_reading},
 };
 
-/// The nice value of a query on a node that has work. It then gets about a tenth of a busy core.
-const NICENESS_BESIDE_JOBS: i32 = 10;
 /// A result's coordinates may take the answer's limit divided by this, and so may its chunks. Base64 adds a third.
 const UNASKED_DIVISOR: u64 = 4;
 
@@ -164,8 +163,6 @@ pub(crate) struct AnswerQuery {
     pub id: u64,
     /// The nodes' `--settle-time`.
     pub settle_time: Duration,
-    /// Whether the node works on a job, which must keep its cores.
-    pub is_beside_jobs: bool,
     /// For `plan`, the source's statistics.
     pub precomputed: Vec<Precomputed>,
     /// For `plan`, the answer to [`QueryOutcome::NeedsForecast`].
@@ -187,7 +184,8 @@ pub(crate) enum QueryOutcome {
 
 impl Rpc for AnswerQuery {
     const METHOD: u8 = 53;
-    type Response = Result<QueryOutcome, PlanError>;
+    /// The outcome, and the processor time that the subprocess has taken.
+    type Response = (Result<QueryOutcome, PlanError>, Duration);
 }
 
 impl SandboxCall for AnswerQuery {
@@ -196,25 +194,24 @@ impl SandboxCall for AnswerQuery {
     }
 
     async fn execute(&self, stores: &dyn StoreProvider) -> Self::Response {
-        let response = Box::pin(self.answer(stores)).await.map_err(PlanError::from);
+        let outcome = Box::pin(self.answer(stores)).await.map_err(PlanError::from);
+        let cpu = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
+        let response = (outcome, cpu);
         // An error can be long too, if it quotes the source.
         let bytes = Self::encode_response(&response).len() as u64;
-        if bytes > self.max_answer_bytes { Ok(QueryOutcome::TooLong(bytes)) } else { response }
+        if bytes > self.max_answer_bytes {
+            (Ok(QueryOutcome::TooLong(bytes)), cpu)
+        } else {
+            response
+        }
     }
 
-    fn may_be_out_of_memory(response: &Self::Response) -> bool {
-        response.as_ref().is_err_and(PlanError::may_be_out_of_memory)
+    fn may_be_out_of_memory((outcome, _): &Self::Response) -> bool {
+        outcome.as_ref().is_err_and(PlanError::may_be_out_of_memory)
     }
 }
 
 impl AnswerQuery {
-    /// Has this thread, and those that it starts, leave the cores to the node's jobs.
-    pub fn lower_priority(&self) {
-        if self.is_beside_jobs {
-            rustix::process::nice(NICENESS_BESIDE_JOBS).ok();
-        }
-    }
-
     async fn answer(&self, stores: &dyn StoreProvider) -> Result<QueryOutcome, Error> {
         let caller = Caller::User(self.user.clone());
         let policy = &Policy::from_json(&self.cluster, &self.grants)?;

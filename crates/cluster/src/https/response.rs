@@ -99,6 +99,7 @@ impl<E: Into<Error>> From<E> for Rejection {
         let status = match (&error, failure.kind) {
             (Error::Overtaken, _) => StatusCode::CONFLICT,
             (Error::RequestTooLarge(_), _) => StatusCode::PAYLOAD_TOO_LARGE,
+            (Error::ClusterFile { .. }, _) => StatusCode::SERVICE_UNAVAILABLE,
             (Error::MalformedToken, _) => StatusCode::UNAUTHORIZED,
             (_, FailureKind::AccessDenied) if failure.to_string() == CallToken::REVOKED => {
                 StatusCode::UNAUTHORIZED

@@ -24,7 +24,6 @@ pub fn run_subprocess() -> io::Result<()> {
         return subprocess::respond(&planning);
     }
     if let Some(query) = AnswerQuery::decode_request(&request) {
-        query.lower_priority();
         return subprocess::respond(&query);
     }
     if let Some(map) = ThumbnailLayout::decode_request(&request) {
