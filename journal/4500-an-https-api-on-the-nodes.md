@@ -4,7 +4,7 @@ Subsystem: Security, permissions and credentials
 
 **Problem.** A client needed Linux, CLUSTER, the archive, a route to every node and the nodes' exact version. `describe`, `schema` and `plan` opened the source in the client's own process, so the cluster could answer none of them.
 
-**Jobs.** A node that serves a call is a client of the coordinator, with the caller's token on each call. So the coordinator's checks are the only ones, and a failover is handled by the client that exists. That client assumed that its process has the user's rights, in three places that each had to be closed for a relayed token: it names its own Unix account, it reads passes from DEST, and without a coordinator it reads a job's ending from CLUSTER, which is not redacted. The last would have shown another user's paths during a failover. Reading the code found it, and no test did.
+**Jobs.** A node that serves a call is a client of the coordinator, with the caller's token on each call. So the coordinator's checks are the only ones, and a failover is handled by the client that exists. That client assumed that its process has the user's rights, in three places that each had to be closed for a relayed token: it names its own Unix account, it reads passes from DEST, and without a coordinator it reads a job's ending from CLUSTER, which is not redacted. The last would have shown another user's paths during a failover.
 
 **Queries.** The reports moved from the command line into `cluster::reports`, behind one `Reporter` that holds the access. A subprocess gets the raw body and the grants. It parses the plan and resolves links itself, so a hostile plan or a hung mount costs the node only a process. The token and the policy are checked again before the answer or the error leaves. `plan` needs the coordinator's forecast in the middle, so it runs two subprocesses: a pipe that goes both ways would have been a second protocol. `schema --inputs` and `plan --update` are not offered, since both read with unrestricted access.
 

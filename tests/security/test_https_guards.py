@@ -177,6 +177,21 @@ def test_a_user_sees_no_path_of_anothers_job_and_cannot_end_or_take_it(shared):
     bo.submit(status=403, source=shared.era, plan=COPY, dest=shared.ada / "out")
 
 
+def test_no_path_of_anothers_ended_job_shows_while_there_is_no_coordinator(new_cluster, tmp_path):
+    """The node could then read the job's ending from CLUSTER, as the operator's client does."""
+    shared = MultiUserCluster(new_cluster(1), tmp_path)
+    shared.cluster.add(1, HTTPS)
+    bo, job = shared.api("bo"), shared.run("ada", shared.era, shared.ada / "hidden")["job"]
+    shared.cluster.nodes[0].kill()
+
+    def is_answered() -> bool:
+        answer = bo.send("GET", f"/v1/jobs/{job}")
+        assert b"hidden" not in answer.body
+        return answer.status == 200
+
+    wait_until(is_answered, "a successor")
+
+
 def test_a_malformed_call_is_refused_and_nothing_is_written(shared):
     api = shared.api("ada")
     job = {"source": shared.era, "plan": COPY, "dest": shared.ada / "out"}
