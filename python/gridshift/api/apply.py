@@ -22,8 +22,8 @@ from gridshift.udf.adapters import replaced
 from gridshift.udf.function import Function, function
 from gridshift.udf.stand_ins import Sample
 
-_BLOCK_ELEMENTS = 1 << 22
-"""xclim takes 0.1 s for any call, and ten times that for so many elements (journal 4402)."""
+_BLOCK_ELEMENTS = 1 << 23
+"""xclim takes 0.2 s for any call, and twice that more for so many elements (journal 4402)."""
 _MAX_CELL_ELEMENTS = 1 << 27
 """The most elements of an argument that a function may need at once."""
 _MAX_SAMPLE_ELEMENTS = 1 << 23

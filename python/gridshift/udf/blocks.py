@@ -8,10 +8,12 @@ This module is pickled by value, so it must import nothing of Gridshift but `ada
 
 from __future__ import annotations
 
+import contextlib
 import functools
 import json
 import re
-from collections.abc import Callable, Collection, Hashable, Mapping, Sequence
+import sys
+from collections.abc import Callable, Collection, Hashable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -22,6 +24,7 @@ from gridshift.udf.quantities import DESCRIPTIONS, Inherited, as_inherited
 
 Part = xr.DataArray | xr.Dataset
 """What a function returns, or one item of the tuple that it returns."""
+_XCLIMS_RUN_LENGTHS = ("xclim.compute.run_length", "xclim.indices.run_length")
 _EPOCH = np.datetime64("1970-01-01", "us")
 _CODING_OF_DATES = {"units": "microseconds since 1970-01-01", "calendar": "proleptic_gregorian"}
 
@@ -88,13 +91,28 @@ def call(
             return fresh(value)
         return as_inherited(value, DESCRIPTIONS) if inherits else value
 
-    returned = replaced(bound, passed)()
+    with _as_in_a_large_array():
+        returned = replaced(bound, passed)()
     parts = returned if isinstance(returned, tuple) and returned else [returned]
     for part in parts:
         if not isinstance(part, xr.DataArray | xr.Dataset):
             raise TypeError(f"it returned a {type(part).__name__}, not a DataArray or a Dataset")
     plain = [_plain(part.drop_vars(companions & part.coords.keys())) for part in parts]
     return tuple(plain) if isinstance(returned, tuple) else plain
+
+
+@contextlib.contextmanager
+def _as_in_a_large_array() -> Iterator[None]:
+    """Has xclim find runs as it does with Dask or above `npts_opt` cells, which no block reaches.
+
+    Below that it loops over the cells in Python, and takes three times as long (journal 4402).
+    """
+    modules = filter(None, map(sys.modules.get, _XCLIMS_RUN_LENGTHS))
+    with contextlib.ExitStack() as undo:
+        for names in (vars(module) for module in modules if "npts_opt" in vars(module)):
+            undo.callback(names.update, npts_opt=names["npts_opt"])
+            names["npts_opt"] = 0
+        yield
 
 
 def arrays_of(part: Any) -> dict[Hashable, xr.DataArray]:
