@@ -93,14 +93,21 @@ class Function:
         return str(getattr(named, "__name__", type(named).__name__))
 
     def try_on(
-        self, adapter: Adapter, sample: Sample, task: Callable[..., Outcome] = stand_ins.once
+        self,
+        adapter: Adapter,
+        sample: Sample,
+        task: Callable[..., Outcome] = stand_ins.once,
+        may_reuse: bool = False,
     ) -> Trial:
-        """Has `task` call `adapter`, which holds this function, on `sample` in a fresh process."""
+        """Has `task` call `adapter`, which holds this function, on `sample` in a fresh process.
+
+        If it `may_reuse` the last equal trial, that must decide nothing but the memory.
+        """
         pickled = self._pickled(functools.partial(task, adapter, sample), None)
         compared = edits.compared(pickled)
-        arguments = pickled.text, *compared
+        run = _reported if may_reuse and not pickled.undeclared_packages else _reported.__wrapped__
         try:
-            report = trial.in_new_process("try_on", arguments, self.timeout_s, INHERITED_VARIABLES)
+            report = run(pickled.text, (*compared[0],), (*compared[1].items(),), self.timeout_s)
         except subprocess.TimeoutExpired:
             problem = f"took more than {self.timeout_s} s"
         except subprocess.CalledProcessError as error:
@@ -127,7 +134,11 @@ class Function:
         located = functools.partial(adapters.located, adapter=adapter, labels=labels)
         if isinstance(tried, Sample):
             is_needed = self.memory_bytes is None or self._pickled(located, ()).undeclared_packages
-            tried = self.try_on(adapter, tried) if is_needed else Trial(adapter, tried, None)
+            tried = (
+                self.try_on(adapter, tried, may_reuse=self.version is None)
+                if is_needed
+                else Trial(adapter, tried, None)
+            )
         memory_bytes, bytes_per_element = self.memory_bytes, 0
         if memory_bytes is None:
             memory_bytes = tried.memory_bytes * 5 // 4 + _SPARE_BYTES
@@ -211,6 +222,18 @@ class Function:
             f"without the settings that you have made here, and it {problem}\n  {_SETUP_ADVICE} "
             "If there are none, pass setup=None."
         )
+
+
+@functools.lru_cache(maxsize=8)
+def _reported(
+    pickled: str,
+    places: tuple[trial.Place, ...],
+    packages: tuple[tuple[str, bool], ...],
+    timeout_s: float,
+) -> Any:
+    """What a trial's process reports. `groupby(...).map` makes the same call for every group."""
+    arguments = pickled, places, dict(packages)
+    return trial.in_new_process("try_on", arguments, timeout_s, INHERITED_VARIABLES)
 
 
 def function(
