@@ -221,6 +221,17 @@ def test_a_trials_process_keeps_its_id_until_its_group_is_killed(monkeypatch):
     assert was_taken == [True]
 
 
+def test_equal_calls_that_state_their_type_share_one_trial(tmp_path):
+    def noted(values):
+        (tmp_path / str(os.getpid())).touch()
+        return values
+
+    for day in range(3):
+        x = gridshift.source(T2M).isel(time=slice(day, None))
+        gridshift.apply_ufunc(noted, x, dask="parallelized", output_dtypes=["f4"])
+    assert len([*tmp_path.iterdir()]) == 1
+
+
 def test_settings_of_the_standard_library_reach_the_nodes(monkeypatch, request):
     def scaled(values, axis):
         third, hour = float(decimal.Decimal(1) / 3), time.localtime(0).tm_hour

@@ -9,8 +9,8 @@ from typing import Any
 from gridshift.api.computation import VALID_RANGE, template_of
 from gridshift.api.encoding import chunks_of_source
 from gridshift.api.logical_plan import with_all_inputs
-from gridshift.api.user_functions import plain_attributes
 from gridshift.api.variable import Variable
+from gridshift.udf.blocks import plain_attributes
 
 Edit = Callable[[Variable], Variable]
 

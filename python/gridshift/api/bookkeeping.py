@@ -21,9 +21,9 @@ from gridshift.api.attributes import attribute_edit
 from gridshift.api.operands import literal
 from gridshift.api.selections import Selections
 from gridshift.api.stand_in import Difference, data_variables, difference
-from gridshift.api.user_functions import plain_attributes
 from gridshift.api.variable import Variable
 from gridshift.errors import RequestRefused
+from gridshift.udf.blocks import plain_attributes
 
 LazyT = TypeVar("LazyT", bound="Bookkeeping")
 

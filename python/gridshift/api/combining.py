@@ -14,9 +14,9 @@ from gridshift.api.dropping import Dropping
 from gridshift.api.operands import holding
 from gridshift.api.reindex import with_attributes_of
 from gridshift.api.units import UNITS, have_same_units, without
-from gridshift.api.user_functions import plain_attributes
 from gridshift.api.variable import Variable, concatenated
 from gridshift.errors import RequestRefused
+from gridshift.udf.blocks import plain_attributes
 
 
 class Combining(Dropping):

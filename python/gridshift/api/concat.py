@@ -29,9 +29,9 @@ from gridshift.api.schema import with_room_for_nan
 from gridshift.api.seams import Seams
 from gridshift.api.undecoded import coding_in
 from gridshift.api.units import UNITS, have_same_units, without
-from gridshift.api.user_functions import plain_attributes
 from gridshift.api.variable import Variable, in_one_source
 from gridshift.errors import RequestRefused
+from gridshift.udf.blocks import plain_attributes
 
 OPTIONS = ("data_vars", "coords", "compat", "join", "combine_attrs")
 _LENGTH = "length of the part"

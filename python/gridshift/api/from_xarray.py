@@ -29,7 +29,6 @@ from gridshift.api.origins import Origin
 from gridshift.api.provenance import Leaf, NotFromFiles, Piece, pieces
 from gridshift.api.request import Unreadable
 from gridshift.api.undecoded import coding_in
-from gridshift.api.user_functions import plain_attributes
 from gridshift.api.variable import Variable
 from gridshift.boundary import warn
 from gridshift.engine.units import size
@@ -37,6 +36,7 @@ from gridshift.errors import GridshiftError, RequestRefused
 from gridshift.icechunk_stores import is_icechunk
 from gridshift.locations import Location
 from gridshift.result.temporary import temporary_store
+from gridshift.udf.blocks import plain_attributes
 
 _MAX_COMPUTED_BYTES = 1 << 30
 """Lazy values that cannot be read from files are computed here and copied, up to this size."""

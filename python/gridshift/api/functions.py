@@ -17,9 +17,9 @@ from gridshift.api.reductions import Dims
 from gridshift.api.request import Merge
 from gridshift.api.statistics import reduce_pair
 from gridshift.api.units import QUANTITY, without
-from gridshift.api.user_functions import plain_attributes
 from gridshift.api.variable import Aggregate, Variable
 from gridshift.errors import RequestRefused, UnsupportedArgument
+from gridshift.udf.blocks import plain_attributes
 
 _MAX_DEGREE = 24
 """An expression reads at most 32 arrays."""

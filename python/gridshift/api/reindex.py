@@ -21,10 +21,10 @@ from gridshift.api.selected import numbered, position_name
 from gridshift.api.stacked_index import check_stacks_agree
 from gridshift.api.take import Take
 from gridshift.api.time_axis import as_numbers
-from gridshift.api.user_functions import plain_attributes
 from gridshift.api.variable import Variable, concatenated
 from gridshift.api.xarray_methods import InXarray
 from gridshift.errors import RequestRefused
+from gridshift.udf.blocks import plain_attributes
 
 _OF_QUANTITY = ("units", "long_name", "standard_name")
 """The attributes that the engine takes from the archive that it reads."""

@@ -15,9 +15,9 @@ from gridshift.api.computation import template_of
 from gridshift.api.expressions import call
 from gridshift.api.operands import literal
 from gridshift.api.periods import Grouping
-from gridshift.api.user_functions import plain_attributes
 from gridshift.api.variable import Aggregate, Variable
 from gridshift.errors import RequestRefused
+from gridshift.udf.blocks import plain_attributes
 
 _KEEP_ONE_VALUE = {"sum", "mean", "min", "max", "median", "quantile"}
 """The reductions that xarray does not apply to a variable that has only other dimensions."""

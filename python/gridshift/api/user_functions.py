@@ -23,7 +23,7 @@ from gridshift.api.units import QUANTITY, without
 from gridshift.api.variable import Aggregate, Variable
 from gridshift.errors import RequestRefused
 from gridshift.udf import adapters
-from gridshift.udf.blocks import plain_attributes as plain_attributes
+from gridshift.udf.blocks import plain_attributes
 from gridshift.udf.function import function, stored_type
 from gridshift.udf.stand_ins import Adapter, Argument
 

@@ -50,14 +50,20 @@ def hash_of(path: Path) -> str:
 
 def records(place: Path) -> dict[Path, dict[str, str]]:
     """Each RECORD that lists files at `place`, with their hashes by their relative paths."""
-    found, starts = {}, (f"{place.name}/", f"{place.name},")
+    found = {}
     for record in sorted(place.parent.glob("*.dist-info/RECORD")):
         with contextlib.suppress(OSError, ValueError, IndexError, csv.Error):
-            text = record.read_text("utf-8")
-            lines = text.splitlines() if place.name in text else []
-            if rows := [*csv.reader(line for line in lines if line.startswith(starts))]:
-                found[record] = {row[0]: row[1] for row in rows}
+            if hashes := _hashes_in(str(record), record.stat().st_ctime_ns, place.name):
+                found[record] = hashes
     return found
+
+
+@functools.cache
+def _hashes_in(record: str, _changed_at: int, name: str) -> dict[str, str]:
+    text = Path(record).read_text("utf-8")
+    lines = text.splitlines() if name in text else []
+    rows = csv.reader(line for line in lines if line.startswith((f"{name}/", f"{name},")))
+    return {row[0]: row[1] for row in rows}
 
 
 def version(name: str) -> str:
