@@ -91,7 +91,12 @@ def test_a_function_needs_a_job_only_on_a_cluster(code, archive, cluster, tmp_pa
     assert lazy._in_memory(cluster.location, False, {}) is None
     for threads in (1, 3):
         xr.testing.assert_identical(lazy.compute(threads=threads), of_job)
-    children = [child for engine in engines() for child in engine.children()]
+    children = []
+    for engine in engines():
+        # Only a fork server stays, which has run no function.
+        lines = {own: own.as_dict(["cmdline"])["cmdline"] or () for own in engine.children()}
+        servers = [own for own, line in lines.items() if "forks a child" in " ".join(line)]
+        children += [own for own in engine.children(recursive=True) if own not in servers[:1]]
     wait_until(lambda: gone(children), "the function's processes to end")
 
 

@@ -177,6 +177,15 @@ def test_a_node_runs_only_what_its_table_has_and_asks_for_no_grant(
         stored("pickled", method="", pickle="no pickle")
 
 
+def test_a_remote_client_may_call_a_method(new_cluster, tmp_path):
+    shared = MultiUserCluster(new_cluster(1, "--memory=2GiB", "--https=127.0.0.1:0"), tmp_path)
+    remote = gridshift.connect(token=shared.tokens["ada"], **shared.cluster.status()["https"])
+
+    found = remote.source(str(shared.era))["t2m"][:3].cumprod("time").compute()
+
+    xr.testing.assert_equal(found, xr.open_zarr(shared.era)["t2m"][:3].load().cumprod("time"))
+
+
 @pytest.mark.parametrize("dtype", ["O", "V8", [("a", "O")], "T"], ids=str)
 def test_an_array_that_could_hold_objects_is_not_decoded(dtype):
     *_, shape, data = methods.encoded(np.zeros(1))["array"]

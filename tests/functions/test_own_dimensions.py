@@ -131,3 +131,16 @@ def test_long_series_of_two_periods_cost_their_sum(core):
     )
 
     assert lazy.plan(memory="4GiB", threads=2).elements <= 2 * t2m.size
+
+
+def test_a_function_may_have_megabytes_of_values_and_a_million_labels(new_cluster):
+    table = np.random.default_rng(0).random(400_000)
+    x = xr.DataArray(np.ones(1_000_000, "f4"), {"cell": np.arange(1_000_000)}, name="x")
+
+    def scaled(block):
+        return block.astype("f8") * table[block.cell % table.size]
+
+    lazy = gridshift.apply(scaled, gridshift.source(x), along=[])
+
+    cluster = new_cluster(2, "--memory=2GiB")
+    xr.testing.assert_equal(lazy.compute(cluster=cluster.location), scaled(x))

@@ -16,6 +16,7 @@ import os
 import socket
 import subprocess
 import tempfile
+import time
 from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple
 
@@ -33,6 +34,7 @@ _QUERIES = ("describe", "find-gaps", "plan", "reductions", "schema")
 _MAX_IDLE_ENGINES = 4
 _MAX_IDLE_BYTES = 256 << 20
 """An engine that holds more memory after a call is ended."""
+_MAX_FREEING_S = 0.5
 _MAX_LOG_BYTES = 2000
 _ALLOCATOR = ":".join(
     f"glibc.malloc.{setting}"
@@ -177,9 +179,17 @@ class ResidentEngine:
         return EngineEnded(log.strip() or f"the engine ended with {status}")
 
     def is_worth_keeping(self) -> bool:
+        """An engine frees a result just after sending it. That is waited for only if it has a fork
+        server, whose imports the next function would have to repeat."""
+        deadline = time.monotonic() + _MAX_FREEING_S
         with contextlib.suppress(psutil.Error):
-            if self._process.poll() is None:
-                return bool(psutil.Process(self._process.pid).memory_info().rss <= _MAX_IDLE_BYTES)
+            process = psutil.Process(self._process.pid)
+            while self._process.poll() is None:
+                if process.memory_info().rss <= _MAX_IDLE_BYTES:
+                    return True
+                if time.monotonic() > deadline or not process.children():
+                    break
+                time.sleep(_MAX_FREEING_S / 50)
         return False
 
     def close(self, waits: bool = True) -> None:

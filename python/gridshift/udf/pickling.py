@@ -37,11 +37,11 @@ from gridshift.udf import (
     stand_ins,
 )
 
-_MAX_PICKLE_CHARS = 900_000
-"""The engine reads plans of up to 1 MiB."""
+_MAX_PICKLE_CHARS = 5_000_000
+"""The engine reads plans of up to 6 MiB."""
 MAX_LOADED_BYTES = 256 << 20
 """A larger lazily opened array is sent by its place, and never with its values."""
-_MIN_DELTA_ENCODED_DATES = 1000
+_MIN_DELTA_ENCODED_LABELS = 1000
 _MODULE_NAMES = ("__package__", "__file__")
 """What a function needs of its module, even if the module itself is not sent."""
 _IMPORT_STATE = ("__builtins__", "__loader__", "__spec__")
@@ -223,11 +223,11 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         is_lazy = type(value) is xr.Variable and not value._in_memory
         if is_lazy and self._loads_arrays and value.nbytes <= MAX_LOADED_BYTES:
             return operator.getitem, ((value.compute(),), 0)
-        # Dates are written as differences, so that 45 years of hours compress to a few kilobytes.
-        is_dates = type(value) is np.ndarray and value.dtype.kind == "M" and value.ndim == 1
-        if not is_dates or value.size < _MIN_DELTA_ENCODED_DATES:
+        # Labels are written as differences, so that 45 years of hours compress to a few kilobytes.
+        is_list = type(value) is np.ndarray and value.ndim == 1
+        if not is_list or value.dtype.kind not in "iM" or value.size < _MIN_DELTA_ENCODED_LABELS:
             return super().reducer_override(value)
-        steps = np.diff(value.astype("i8"), prepend=0)
+        steps = _Call(np.frombuffer, np.diff(value.astype("i8"), prepend=0).tobytes(), "i8")
         return np.ndarray.astype, (_Call(np.cumsum, steps), value.dtype)
 
     def _note_module(self, name: object) -> None:

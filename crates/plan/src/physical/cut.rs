@@ -199,6 +199,9 @@ impl StageBuilder<'_> {
                 let has_core = || function.axes.iter().any(|axis| axis.is_core);
                 lowered.outer.map_or_else(has_core, |time| function.axes[time].is_core)
             }),
+            function_block_elements: function
+                .and_then(|own| Some(own.code.block_elements? / own.shuffled_arrays() as u64))
+                .unwrap_or(0),
             layout: PeriodLayout {
                 is_rectilinear: self.write.layout == Layout::Rectilinear,
                 may_split: self.may_split && !is_intermediate,

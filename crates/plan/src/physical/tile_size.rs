@@ -68,6 +68,8 @@ pub(super) struct TileRules {
     pub calls_function: bool,
     /// Whether the stage calls a user's function that has core dimensions, and is not cut along time.
     pub calls_function_on_series: bool,
+    /// The elements with which that function asks to be called, since each call is costly. Otherwise 0.
+    pub function_block_elements: u64,
     pub layout: PeriodLayout,
     /// The size of one shuffled element.
     pub element_bytes: u64,
@@ -118,11 +120,16 @@ const MIN_FUNCTION_TILES: u64 = 64;
 /// The most cells in a tile of a user's function.
 fn function_cells(requests: &[AxisRequest], rules: &TileRules) -> u64 {
     const MIN_CELLS: u64 = 256;
+    /// A tile grows to the block that its function asks for as long as there are so many (journal 4422).
+    const MIN_TILES_OF_BLOCKS: u64 = 16;
 
-    let free = requests.iter().filter(|request| request.is_free());
-    let cells = product(free.map(|request| length(&request.selection)));
+    let volume = |is_free| {
+        let axes = requests.iter().filter(|request| request.is_free() == is_free);
+        product(axes.map(|request| length(&request.selection)))
+    };
+    let (cells, in_block) = (volume(true), rules.function_block_elements / volume(false).max(1));
     if rules.calls_function_on_series {
-        (cells / MIN_FUNCTION_TILES).max(MIN_CELLS)
+        in_block.min(cells / MIN_TILES_OF_BLOCKS).max(cells / MIN_FUNCTION_TILES).max(MIN_CELLS)
     } else {
         u64::MAX
     }

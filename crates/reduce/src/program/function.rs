@@ -55,7 +55,8 @@ pub struct FunctionCode {
     pub memory_bytes: u64,
     /// The further memory for each element that the function is called with.
     pub bytes_per_element: u64,
-    /// The most elements of all arguments together in one call, if a tile can be cut.
+    /// The most elements of all arguments together in one call, if a tile can be cut. Tiles
+    /// grow towards this, so a job resumes only with the same.
     #[serde(default)]
     pub block_elements: Option<u64>,
     /// How long the function may take for one tile.
