@@ -33,6 +33,7 @@ With 12,000 cells of 12 years, on four threads of a busy machine, in seconds of 
 | xclim's heat waves | 20 | 86 | 13 | 8 | 0.3 |
 | xsdba's quantile delta mapping | 41 | 66 | 12 | 4 | 0.2 |
 
-Those had 56 tiles. Tiles now grow to the block that a function asks for, as long as 16 are left, which saves calls, and on a small input also children.
+Those had 56 tiles. Tiles now grow to the block that a function asks for, as long as 16 are left, which saves calls, and on a small input also children. With 20 tiles, and blocks of 4 million elements in place of 1, the two took 38 and 41 s.
+These are single runs of a development build under a load that varied, and the two changes were not measured apart.
 Compiling is still paid by each child of each job. We built neither remedy. numba's cache on disk would keep the globals that one job has set, frozen in code that the next runs.
 Forking from a child after its first tile would save the CPU and lengthen the job, since children compile side by side, and forks would share the offsets of the function's open files.
