@@ -1,6 +1,6 @@
 """The steps that change dimensions and coordinates, and no value."""
 
-from support.fuzz.grammar import KEEPS, dim_of, gone, is_array, some_dims, step
+from support.fuzz.grammar import KEEPS, arrays, dim_of, gone, is_array, some_dims, step
 
 
 def auxiliary(v):
@@ -70,9 +70,10 @@ def assign_in_place(r, v, _):
         f"x[{dim!r}] = np.arange({v.x.sizes[dim]}, 0, -1) * 0.5",
         f"x.coords[{gone(r, v)!r}] = ({dim!r}, np.arange({v.x.sizes[dim]}) % 3)",
         f"del x[{name!r}]",
-        f"x[{name!r}].attrs['comment'] = 'seen'",
         "x.attrs = {}",
     ]
+    if v.x[name].dtype.kind in "iufM":  # Labels of text are sent without attributes.
+        statements.append(f"x[{name!r}].attrs['comment'] = 'seen'")
     if is_array(v):
         statements += ["x.attrs['units'] = 'm'", "x.name = 'renamed'"]
     else:
@@ -103,7 +104,8 @@ def construct(r, v, _):
 @step(2)
 def dropna(r, v, _):
     how = r.choice(["how='any'", "how='all'", "thresh=3"])
-    return (f"{v}.dropna({dim_of(r, v)!r}, {how})", KEEPS) if v.sharp else None
+    are_numbers = any(own.dtype.kind in "biuf" for own in arrays(v.x).values())
+    return (f"{v}.dropna({dim_of(r, v)!r}, {how})", KEEPS) if v.sharp and are_numbers else None
 
 
 @step(2)
