@@ -312,3 +312,15 @@ def test_a_dataset_comes_with_its_bounds_and_its_grid_mapping(tmp_path):
     data.to_zarr(tmp_path / "in")
     lazy = gridshift.apply(per_width, gridshift.source(tmp_path / "in").chunk(cell=2), along=[])
     xr.testing.assert_equal(lazy.compute(), per_width(data))
+
+
+def test_a_large_array_in_memory_is_cut_as_a_small_one_is(stores, obs):
+    def above(x, limits):
+        ranks = (x.max("time") > limits - limits.mean("draw") + 290).sum("draw")
+        return ranks.assign_attrs(of=f"{limits.name} in {limits.units}")
+
+    values = np.random.default_rng(1).normal(0, 4, (7, 30_000, 5))
+    limits = xr.DataArray(values, GRID, ("lon", "draw", "lat"), "limit", {"units": "K"})
+    found = gridshift.apply(above, obs.t, limits, along="time").compute()
+    xr.testing.assert_equal(found, above(xr.open_zarr(stores / "obs").t.load(), limits))
+    assert found.of == "limit in K"

@@ -12,7 +12,7 @@ from typing import Any
 import xarray as xr
 
 from gridshift.api.computation import Computation
-from gridshift.api.dataset import DataArray, Dataset
+from gridshift.api.dataset import DataArray, Dataset, as_lazy
 from gridshift.api.function_call import Arguments, FunctionCall, in_memory, template
 from gridshift.api.inference import Inference
 from gridshift.api.variable import Variable
@@ -24,6 +24,8 @@ from gridshift.udf.stand_ins import Sample
 
 _BLOCK_ELEMENTS = 1 << 23
 """xclim takes 0.2 s for any call, and twice that more for so many elements (journal 4402)."""
+_MAX_PICKLED_BYTES = 256 << 10
+"""A larger array of the cells is not sent with the function, which every process holds whole."""
 _MAX_CELL_ELEMENTS = 1 << 27
 """The most elements of an argument that a function may need at once."""
 _MAX_SAMPLE_ELEMENTS = 1 << 23
@@ -63,10 +65,14 @@ def applied(
 ) -> Any:
     """`apply`. Only `udf` knows where its trial runs, and how it reaches the nodes."""
     bound, given = _pinned(functools.partial(udf.func, *args, **kwargs))
-    if not any(isinstance(own, Computation) for own in given):
+    if not (lazy := [own for own in given if isinstance(own, Computation)]):
         return bound()
     inputs = [own for own in map(in_memory, given) if isinstance(own, blocks.Part)]
     core = _core_dims(along, inputs)
+    cut = {dim for own in lazy for dim in own.sizes} - {*core}
+    if large := {id(own): _as_data(own, lazy[0]._source) for own in given if _is_large(own, cut)}:
+        core += [dim for own in large.values() for dim in own.dims if dim not in cut]
+        bound, given = _pinned(replaced(bound, lambda value: large.get(id(value), value)))
     arguments = Arguments(given, core)
     sample = _sample(udf, arguments, core)
     adapter = functools.partial(
@@ -126,6 +132,20 @@ def _pinned(bound: functools.partial[Any]) -> tuple[functools.partial[Any], list
                 raise RequestRefused(f"a function cannot get a lazy {type(value).__name__}")
             given[key] = value._meeting(*given.values())._pinned(value.sizes, value.coords)
     return replaced(bound, lambda value: given[id(value)]), [*given.values()]
+
+
+def _is_large(value: Any, cut: Collection[Any]) -> bool:
+    """Whether `value` is an array in memory of which each block had better get only its part."""
+    is_numbers = isinstance(value, xr.DataArray) and value.dtype.kind in "biuf"
+    return (
+        is_numbers and value.nbytes > _MAX_PICKLED_BYTES and any(dim in cut for dim in value.dims)
+    )
+
+
+def _as_data(array: xr.DataArray, source: str) -> DataArray:
+    """`array` as a lazy one, whose values are attached to a job of this `source`."""
+    lazy: DataArray = as_lazy(array)
+    return lazy._each(lambda own: replace(own, source=source)).assign_attrs(array.attrs)
 
 
 def _core_dims(along: Any, inputs: Sequence[blocks.Part]) -> list[str]:

@@ -35,6 +35,9 @@ def rolled(block, dim):
 
 def spread_over(x, other, dim):
     """Steps of `x`, less the last of `other`, which may have other labels along `dim`."""
+    # `apply` leaves out a coordinate of the cells that it cannot trace to the input by labels.
+    mixed = [name for name, own in x.coords.items() if dim in own.dims and own.ndim > 1]
+    x, other = x.drop_vars(mixed), other.drop_vars(mixed)
     return x.astype(float).isel({dim: slice(None, None, -2)}) - other.isel({dim: -1}, drop=True)
 
 
