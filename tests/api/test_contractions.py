@@ -6,6 +6,7 @@ from fractions import Fraction
 import numpy as np
 import pytest
 import xarray as xr
+import zarr
 
 import gridshift
 
@@ -186,3 +187,37 @@ def test_large_plans_move_only_operands_and_results():
     small = x[:, :60, :60]
     plan = small.dot(small.rename(lat="y", lon="x"), "time").plan()
     assert plan.bytes_sent < 2 * 8 * 3600**2
+
+
+def test_operands_that_readers_cannot_keep_are_rechunked(both):
+    x = gridshift.source("synth://?years=2019&grid=90x110").t2m[:1000]
+    lazy = (x - 280).dot(x[:, 3:7].rename(lat="y", lon="x"), "time")
+    assert len(lazy.plan().stages) > 1
+    values = both.compute(x).values
+    expected = np.tensordot((values - 280).astype("f8"), values[:, 3:7].astype("f8"), (0, 0))
+    np.testing.assert_allclose(both.compute(lazy), expected, atol=1e-6)
+
+
+@pytest.mark.parametrize("code", ["x @ y", "(x * y).sum(['lat', 'lon'])"])
+def test_an_update_refuses_to_lose_values(code, both, tmp_path):
+    def update():
+        x = gridshift.source(both.paths["ds"]).x.fillna(0)
+        lazy = eval(code, {"x": x, "y": x.rename(time="other")})
+        lazy.to_zarr(tmp_path / "gram", mode="update", cluster=both.options["cluster"])
+
+    update()
+    stored = zarr.open_array(both.paths["ds"] / "x")
+    stored[9, 1, 1] = 4
+    update()
+    stored[9, 1, 1] = np.nan
+    with pytest.raises(gridshift.GridshiftError, match="are missing now"):
+        update()
+
+
+@pytest.mark.parametrize("code", ["x.dot(y, 'time')", "(x * y).sum('time')"])
+def test_no_sum_crosses_a_missing_file(code, both, tmp_path):
+    for start in (0, 10, 30):
+        both.eager["x"][start : start + 10, :20, 0].to_netcdf(tmp_path / f"day{start:02}.nc")
+    x = gridshift.source(f"{tmp_path}/day*.nc").x
+    with pytest.raises(gridshift.RequestRefused, match="no steps between 2000-01-20"):
+        both.compute(eval(code, {"x": x, "y": x.rename(lat="other")}))

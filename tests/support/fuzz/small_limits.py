@@ -34,6 +34,7 @@ LIMITS = {
         "WANTED_RESULTS": 64,
         "MAX_RESULTS": 256,
     },
+    "bound/contraction.rs": {"MAX_BLOCK_TERMS": 8},
     "physical/push_down.rs": {"MAX_BOX_INPUT_BYTES": 2048},
     "physical/regroup.rs": {"MAX_GROUP_ELEMENTS": 1024},
     "physical/tiling.rs": {
