@@ -38,7 +38,6 @@ def windows(r, v, _):
     dims = r.sample(list(v.x.dims), r.choice([1, 1, 2, 2, 3]))
     lengths = {dim: r.choice([1, 2, 3, 3, 4, 7]) for dim in dims}
     center = r.choice([True, False, {dims[0]: True}])
-    taps = f"np.{r.choice(['float32', 'float64'])}({[0.5, -1, 0, 2, 4, 1, 3][: lengths[dims[0]]]})"
     rolling = f"{tiled(r, v, dims)}.rolling({lengths}, {r.choice([None, 1, 2, 5])}, {center})"
     call, kind = r.choice(
         [
@@ -47,12 +46,19 @@ def windows(r, v, _):
             (r.choice(["mean()", "std()", "var()", "std(ddof=1)"]), BLURS),
             (f"construct('v').quantile({r.choice([0, 0.3, 0.9])}, 'v')", BLURS),
             (f"construct('v').{r.choice(['mean', 'max', 'median'])}('v', skipna=False)", BLURS),
-            (f"construct('v').dot(xr.DataArray({taps}, dims='v'))", BLURS),
         ]
     )
-    if ".dot(" in call and (len(dims) > 1 or not is_array(v) or v.half):
-        return None
     return (f"{rolling}.{call}", kind) if has_only(v, "fiu") else None
+
+
+@step(2)
+def filtered(r, v, _):
+    if not (is_array(v) and has_only(v, "fiu")) or v.half:
+        return None
+    dim, length = dim_of(r, v), r.choice([1, 2, 3, 4, 7])
+    taps = f"np.{r.choice(['float32', 'float64'])}({[0.5, -1, 0, 2, 4, 1, 3][:length]})"
+    rolling = f"{tiled(r, v, [dim])}.rolling({{{dim!r}: {length}}}, center={r.random() < 0.5})"
+    return f"{rolling}.construct('v').dot(xr.DataArray({taps}, dims='v'))", BLURS
 
 
 @step(3)
