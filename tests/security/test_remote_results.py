@@ -6,13 +6,15 @@ import shutil
 
 import pytest
 
-from support import Cluster, gridshift, wait_until
+import gridshift as gs
+from support import Cluster, files, gridshift, wait_until
 from support.clients.https import HTTPS, new_id
 from support.clients.results import Results, attached
-from support.data.archives import chunk_path, synthetic
+from support.data.archives import chunk_path, synthetic, weather, write
 from support.data.growing import visible
 from support.faults import Held
 from support.multi_user import MEAN, MultiUserCluster
+from support.servers.s3 import free_port
 
 MAXIMUM = ("--var=t2m", "--by=year", "--reduce=max")
 CHUNK = "t2m/c/0/0/0"
@@ -313,3 +315,23 @@ def test_a_job_that_does_not_succeed_leaves_no_temporary_result(new_cluster, tmp
     assert ada.run()["state"] == "failed"
     records = site.folder.glob
     wait_until(lambda: not list(records("temporary/*/[0-9a-f]*")), "the space to be freed")
+
+
+@pytest.mark.parametrize("kind", ["bucket", "link"])
+def test_a_job_of_two_stages_is_computed_wherever_the_cluster_lies(new_cluster, tmp_path, s3, kind):
+    (tmp_path / "real").mkdir()
+    (tmp_path / "link").symlink_to("real")
+    location = f"{s3.bucket()}/cluster" if kind == "bucket" else tmp_path / "link/cluster"
+    cluster = new_cluster(2, f"--https=127.0.0.1:{free_port()}", location=location, env=s3.env)
+    era = write(weather(), tmp_path / "data/era.zarr", {"time": 100})
+    gridshift("allow", location, f"--read={era.parent}", env=s3.env)
+    token, https = gridshift("token", "create", location, "..", env=s3.env), cluster.status()["https"]
+
+    def hot_days(t2m):
+        return (t2m > t2m.quantile(0.9, "time").drop_vars("quantile")).resample(time="YS").sum()
+
+    remote = gs.connect(https["url"], token=token["token"], fingerprint=https["fingerprint"])
+    computed = hot_days(remote.source(str(era))["t2m"]).compute()
+    assert (computed == hot_days(weather().t2m.astype("f8"))).all()
+    folder = (s3.path(location) if kind == "bucket" else location) / "temporary/of-.."
+    wait_until(lambda: not files(folder), "the client's deletion")
