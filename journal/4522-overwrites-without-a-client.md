@@ -21,6 +21,8 @@ such as an edited result or one of 0.6.0. Moving it too would remove about 850 l
 
 - **It ignored other programs' arrays.** Only an update looked at its base, and a repository merges. An array that xarray had added would have stayed, under the new labels. An overwrite now checks its base as an update does, at the start and at the commit.
 - **It keeps the claim,** and `delete` and `share` told results apart by that alone. A late deletion would have removed the overwrite. They now name the revision too, which also spares a later update.
+- **A local `Job.result()` would have given the overwrite's values,** for the same reason: it asks only whether the job has run under the claim. An overwrite now leaves an empty record, `revisions/N.new`, which outlives later updates.
+  The first version missed this.
 - **A submission that had joined another job was forgotten after 20 s,** or with its coordinator. Its repeat would then have run as a new job, and replaced a later result. An open job's record names those who have joined, and its ending is now recorded under their ids too.
 - **The groups above DEST were the client's to renew.** For a token without an account, the nodes do it inside the granted folder, and only after DEST has been seen to be the user's. A root that they cannot read is a refusal, since nobody else will look.
 - **Closing the result to its readers removed the user's own account,** which a remote client does not name. Accounts that may write it now stay.

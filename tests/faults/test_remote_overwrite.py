@@ -8,6 +8,8 @@ import pytest
 import xarray as xr
 import zarr
 
+import gridshift as gs
+from gridshift.errors import ResultReplaced
 from support import Cluster, gridshift, wait_until
 from support.clients.https import HTTPS, new_id
 from support.clients.results import Results
@@ -90,6 +92,30 @@ def test_a_failed_overwrite_leaves_the_old_result(site, ada):
     assert "unfinished" in ada.open(dest, job=failed["job"], status=400)["error"]
     assert ada.run(*MAXIMUM, dest=dest, mode="w")["state"] == "committed"
     assert visible(dest) == fresh(site, *MAXIMUM)
+
+
+def test_a_local_job_does_not_give_what_a_remote_client_has_overwritten(site, ada, monkeypatch):
+    monkeypatch.setenv("GRIDSHIFT_TOKEN", site.tokens["ada"])
+    mean = gs.source(site.era)["t2m"].resample(time="YS").mean()
+    job = mean.submit(dest := site.ada / "both", cluster=site.folder)
+    opened = job.result()
+    assert ada.run(*MAXIMUM, dest=dest, mode="w")["state"] == "committed"
+    assert ada.run(*MAXIMUM, dest=dest, mode="update")["state"] == "committed"
+    for read in (opened.load, job.result):
+        with pytest.raises(ResultReplaced):
+            read()
+    # The command replaces it in turn.
+    site.run("ada", site.era, dest, *MINIMUM, "--overwrite")
+    assert visible(dest) == fresh(site, *MINIMUM)
+
+
+def test_an_edited_result_is_refused_by_name(site, ada):
+    ada.run(dest=(dest := site.ada / "edited"))
+    extra = gs.source(site.era)["t2m"].resample(time="YS").max().rename("hottest")
+    extra.to_zarr(dest, mode="a")
+    before = visible(dest)
+    assert "delete it first" in ada.run(*MAXIMUM, dest=dest, mode="w", status=400)["error"]
+    assert visible(dest) == ada.download(dest) == before
 
 
 def add_array(dest):

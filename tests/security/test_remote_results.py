@@ -325,7 +325,10 @@ def test_a_job_of_two_stages_is_computed_wherever_the_cluster_lies(new_cluster, 
     cluster = new_cluster(2, f"--https=127.0.0.1:{free_port()}", location=location, env=s3.env)
     era = write(weather(), tmp_path / "data/era.zarr", {"time": 100})
     gridshift("allow", location, f"--read={era.parent}", env=s3.env)
-    token, https = gridshift("token", "create", location, "..", env=s3.env), cluster.status()["https"]
+    token, https = (
+        gridshift("token", "create", location, "..", env=s3.env),
+        cluster.status()["https"],
+    )
 
     def hot_days(t2m):
         return (t2m > t2m.quantile(0.9, "time").drop_vars("quantile")).resample(time="YS").sum()

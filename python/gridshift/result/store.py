@@ -288,15 +288,29 @@ class _Claim:
         return self.record.endswith(b"\0") or bool(_content(self.record).get("is_deleted"))
 
     def has_run(self, job: str) -> bool:
-        """Whether `job` began this result or resumed it, and it is not being deleted."""
+        """Whether `job` began this result or resumed it, and it is not deleted or overwritten."""
         jobs = (self._own_record(f"generations/{number}") for number in itertools.count())
-        taken = itertools.takewhile(lambda own: own is not None, jobs)
-        return not self.is_deleted() and int(job, 16) in taken
+        taken = list(itertools.takewhile(lambda own: own is not None, jobs))
+        if self.is_deleted() or int(job, 16) not in taken:
+            return False
+        # The revision that a job begins has the number after its generation.
+        later = range(taken.index(int(job, 16)) + 2, len(taken) + 1)
+        return not any(
+            self._has(f"revisions/{number}.new") and self._has(f"revisions/{number}.published")
+            for number in later
+        )
+
+    def _has(self, name: str) -> bool:
+        return self._stored(name) is not None
 
     def _own_record(self, name: str) -> Any:
-        folder = self.record and f"__gridshift/{_content(self.record)['id']:016x}"
-        stored = folder and _read(self.root / f"{folder}/{name}")
+        stored = self._stored(name)
         return _content(stored) if stored else None
+
+    def _stored(self, name: str) -> bytes | None:
+        if not self.record:
+            return None
+        return _read(self.root / f"__gridshift/{_content(self.record)['id']:016x}/{name}")
 
     def check(self) -> None:
         """Raises if chunks that have just been read may belong to other metadata, or be absent."""

@@ -17,7 +17,7 @@ class Results(Api):
     """One user's calls, to any node that lives."""
 
     def __init__(self, site: MultiUserCluster, user="ada"):
-        super().__init__(site.cluster.status()["https"]["url"], site.tokens[user])
+        super().__init__(site.https(), site.tokens[user])
         self._era = site.era
 
     def run(self, *request, source=None, **fields) -> dict:

@@ -127,6 +127,15 @@ impl Destination {
         Ok(self.check_is_not_edited(id).await.map(|()| claim)?)
     }
 
+    /// Records that the revision of `claim` is an overwrite. Once that is installed, Python no longer takes
+    /// the result for that of an earlier job. A repository needs no record, since it keeps each job's snapshot.
+    pub async fn record_overwrite(&self, claim: Claim) -> Result<()> {
+        if !claim.is_update() || self.repository().is_some() {
+            return Ok(());
+        }
+        self.client.create_empty(&layout::overwrite(Revision::of(claim))).await
+    }
+
     /// Installs an update that has committed, if there is one, and returns whether there was.
     pub async fn finish_committed_update(&self, format: &dyn MetadataFormat) -> Result<bool> {
         // A repository is never half installed, and only a job can make its snapshot.
@@ -190,7 +199,7 @@ impl Destination {
             let number = key.filename()?.split('.').next()?.parse().ok()?;
             Some((Revision { claim: id, number }, key))
         };
-        let max_names = 3 * u64::from(MAX_GENERATIONS);
+        let max_names = 4 * u64::from(MAX_GENERATIONS);
         let names = self.client.list(&layout::revisions(id), max_names, parse).await?;
         let having = |record: fn(Revision) -> Path| -> BTreeSet<_> {
             let found = names.iter().filter(|(revision, key)| *key == record(*revision));

@@ -312,6 +312,9 @@ impl Acceptor {
             WriteMode::Resume => dest.claim_if(hash, metadata, id.0, format, confirm).await?,
             _ => dest.claim_update(hash, metadata, id.0, format, confirm).await?,
         };
+        if mode == WriteMode::Recompute {
+            dest.record_overwrite(claim).await?;
+        }
         // A submission keeps the generation that an earlier coordinator took for it (journal 1944).
         if lease.term() > 1 && !dest.is_open_to(claim).await? {
             return Err(Error::Overtaken);

@@ -181,7 +181,8 @@ impl Destination {
         if newest.number == 0 || !self.is_edit(newest).await? {
             return Ok(());
         }
-        let problem = "has been appended to or rewritten in part, which only --overwrite undoes";
+        let problem = "has been appended to or rewritten in part, which only --overwrite undoes\n  \
+                       From a remote client, delete it first.";
         Err(self.occupied(problem.into()))
     }
 

@@ -25,6 +25,7 @@
 //!                revisions/2/masks          the writer of the markers that hide its base's files
 //!                revisions/0.next           the revision that has been committed in the place of revision 0
 //!                revisions/2.published      all files of revision 2 are at their keys
+//!                revisions/2.new            revision 2 is an overwrite, and no update
 //!                revisions/2.refused        revision 2 is complete, and would lose values
 //!                delete                     in a bucket, a tombstone may be on its way
 //!                kept/NUMBER                changed files that the result's deletion has kept
@@ -105,6 +106,11 @@ pub(crate) fn intermediates(id: u64) -> Path {
 /// Where an overwrite stages the result that is to have the claim `id`.
 pub(crate) fn incoming(id: u64) -> Path {
     bookkeeping().join(format!("new-{id:016x}"))
+}
+
+/// Earlier releases [know](is_bookkeeping) this name too.
+pub(crate) fn overwrite(revision: Revision) -> Path {
+    revisions(revision.claim).join(format!("{}.new", revision.number))
 }
 
 pub(crate) fn guards() -> Path {
