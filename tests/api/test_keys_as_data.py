@@ -10,7 +10,7 @@ import xarray as xr
 from xarray.groupers import BinGrouper, UniqueGrouper
 
 import gridshift
-from gridshift.api import keyed, operands
+from gridshift.api import carried, keyed, operands
 from support.data.both import Both
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -131,6 +131,16 @@ def test_the_work_does_not_grow_with_the_bins_and_the_key_is_not_computed(both, 
     few, many = (ds.x.groupby_bins(ds.wet, np.linspace(0, 80, n)).mean().plan() for n in (3, 3000))
     assert len(few.stages) == len(many.stages) == 1
     assert few.bytes_read == many.bytes_read
+
+
+def test_a_lazy_coordinate_is_not_computed_while_a_request_is_built(both, monkeypatch):
+    ds = both.lazy["ds"]
+    monkeypatch.setattr(carried._Uncomputed, "__getitem__", None)
+    x = ds[["x", "wild"]].assign_coords(w=ds.wet).rename(lon="longitude").isel(lat=[3, 1])
+    x = (x - x.mean("time")).transpose().assign_coords(height=2)
+    assert "w" in x.coords
+    assert "longitude" in repr(x)
+    assert x.groupby(w=BinGrouper([0, 9, 80])).mean().sizes == {"w_bins": 2}
 
 
 def test_the_counts_are_stored_beside_the_groups(both, cluster, tmp_path):

@@ -20,7 +20,7 @@ from gridshift.api.elementwise import Elementwise
 from gridshift.api.group_numbers import group_runs
 from gridshift.api.indexers import as_names
 from gridshift.api.keys import key_of
-from gridshift.api.members import HasMembers, with_members
+from gridshift.api.members import with_members
 from gridshift.api.periods import COMPONENTS, Grouping, given_key, resampling
 from gridshift.api.reductions import Dims, Reductions, missing_attribute
 from gridshift.api.relabel import Relabelling
@@ -260,11 +260,10 @@ class Groupable(Relabelling, Reductions):
 
 
 @dataclass(frozen=True, eq=False)
-class Resample(HasMembers, Reductions):
+class Resample(keyed.Grouped):
     """An array grouped into periods, which a reduction turns into one value each."""
 
     _in_xarray: ClassVar[type] = DataArrayResample
-    _array: Groupable = field(repr=False)
     _dim: str
     _grouping: Grouping
     _has_labels: bool = field(default=True, kw_only=True)
@@ -275,17 +274,6 @@ class Resample(HasMembers, Reductions):
     """The dimension of an auxiliary coordinate that is resampled, and that coordinate."""
     _as_data: Callable[[], keyed.Keyed] | None = field(default=None, repr=False, kw_only=True)
     """If the key is large, gives the same groups in a form that is quicker to reduce."""
-
-    def reduce(
-        self,
-        func: Callable[..., Any],
-        dim: Dims = None,
-        *,
-        keep_attrs: bool | None = None,
-        **kwargs: Any,
-    ) -> Any:
-        """Reduces each group with `func(values, axis=..., **kwargs)`, which runs at the nodes."""
-        return self._reduce(user_functions.reduction(func, kwargs, keep_attrs), dim)
 
     def __getattr__(self, name: str) -> Any:
         if f"resample.{name}" not in METHODS or self._members.method != "resample":
@@ -311,14 +299,6 @@ class Resample(HasMembers, Reductions):
             sums = sums._each(lambda variable: variable.transposed(order))
         unswapped = {coordinate: dim for dim, coordinate in self._swapped.items()}
         return sums.swap_dims(unswapped) if unswapped else sums
-
-    def any(self, dim: Dims = None) -> Any:
-        """Whether any element of each group is true."""
-        return replace(self, _array=self._array.astype(bool)).max(dim)
-
-    def all(self, dim: Dims = None) -> Any:
-        """Whether all elements of each group are true."""
-        return replace(self, _array=self._array.astype(bool)).min(dim)
 
     def _reduce(self, how: Aggregate, dim: Dims) -> Computation:
         if self._as_data and keyed.is_accumulated(how):

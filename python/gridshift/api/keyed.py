@@ -50,19 +50,10 @@ def is_accumulated(how: Aggregate) -> bool:
 
 
 @dataclass(frozen=True, eq=False)
-class Keyed(HasMembers, Reductions, Elementwise):
-    """An array grouped by keys whose groups are data. A group without elements gives NaN."""
+class Grouped(HasMembers, Reductions):
+    """An array in groups of any kind, which a reduction turns into one value each."""
 
-    _in_xarray: ClassVar[type] = DataArrayGroupBy
     _array: Groupable = field(repr=False)
-    _keys: Sequence[Key] = field(repr=False)
-
-    def __post_init__(self) -> None:
-        if self._size > _MAX_GROUPS:
-            raise RequestRefused(
-                f"there would be {self._size} groups, above the limit of {_MAX_GROUPS}\n"
-                "  Use groupby_bins, with fewer bins."
-            )
 
     def reduce(
         self,
@@ -82,6 +73,21 @@ class Keyed(HasMembers, Reductions, Elementwise):
     def all(self, dim: Dims = None) -> Any:
         """Whether all elements of each group are true."""
         return replace(self, _array=self._array.astype(bool)).min(dim)
+
+
+@dataclass(frozen=True, eq=False)
+class Keyed(Grouped, Elementwise):
+    """An array grouped by keys whose groups are data. A group without elements gives NaN."""
+
+    _in_xarray: ClassVar[type] = DataArrayGroupBy
+    _keys: Sequence[Key] = field(repr=False)
+
+    def __post_init__(self) -> None:
+        if self._size > _MAX_GROUPS:
+            raise RequestRefused(
+                f"there would be {self._size} groups, above the limit of {_MAX_GROUPS}\n"
+                "  Use groupby_bins, with fewer bins."
+            )
 
     def _apply(self, function: str, operands: Sequence[Any], *args: Any, **kwargs: Any) -> Any:
         key, *others = self._keys

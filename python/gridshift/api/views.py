@@ -148,7 +148,8 @@ def coordinates_of(template: xr.DataArray | xr.Dataset, owner: Any) -> xr.Coordi
             LiveDict(shown, functools.partial(change, part) if name in known else refuse_change)
             for part, shown in (("attrs", labels.attrs), ("encoding", settings))
         )
-        if not isinstance(variable, xr.IndexVariable):
+        # Asking for the values of a lazy coordinate would compute it.
+        if not isinstance(variable, xr.IndexVariable) and variable._in_memory:
             variable.data = _view(variable.values)
     return coordinates
 
