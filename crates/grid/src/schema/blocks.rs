@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::Labels;
 use crate::{
     AxisChunks,
-    index::{product, ravel, unravel},
+    index::{product, unravel},
 };
 
 /// How one axis is cut into blocks of equal length. The first and the last may lack some elements.
@@ -49,12 +49,14 @@ impl Labels {
             (|| axes.iter().map(|axis| axis.count()), || axes.iter().map(|axis| axis.length));
         let members = |block: u64| -> Vec<Option<u64>> {
             let block = unravel(block, counts());
-            let element = |place| {
-                let point = axes.iter().zip(&block).zip(unravel(place, lengths()));
-                let point = point.map(|((axis, &block), place)| {
-                    Some((axis.element(block, place)?, axis.elements))
-                });
-                Some(ravel(point.collect::<Option<Vec<_>>>()?.into_iter()))
+            // This allocates nothing, since it runs for each of a mesh's millions of cells.
+            let element = |mut place: u64| {
+                let (mut index, mut stride) = (0, 1);
+                for (axis, &block) in axes.iter().zip(&block).rev() {
+                    index += stride * axis.element(block, place % axis.length)?;
+                    (place, stride) = (place / axis.length, stride * axis.elements);
+                }
+                Some(index)
             };
             (0..product(lengths())).map(element).collect()
         };
