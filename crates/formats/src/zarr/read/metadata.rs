@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future::join, stream};
 use gridshift_storage::{
     ByteSpan, EntryKind, Location, ObjectReader, Version, key_in, with_retries,
 };
@@ -121,6 +121,20 @@ fn array_key(format: ZarrFormat, folder: &str) -> String {
     key_in(folder, if let ZarrFormat::V3 = format { "zarr.json" } else { ".zarray" })
 }
 
+/// The documents of one folder, each with its version.
+struct NodeDocuments {
+    /// `zarr.json` or `.zarray`.
+    document: (Option<Attributes>, Version),
+    /// `.zattrs`, in version 2. An error matters only if the folder turns out to be an array or a group.
+    attributes: Result<(Option<Attributes>, Version)>,
+}
+
+impl NodeDocuments {
+    fn is_array(&self) -> bool {
+        self.document.0.as_ref().is_some_and(|own| own.get("node_type") != Some(&json!("group")))
+    }
+}
+
 struct DocumentReader<'a> {
     location: &'a Location,
     objects: &'a ObjectReader,
@@ -131,42 +145,44 @@ struct DocumentReader<'a> {
 impl DocumentReader<'_> {
     /// The group or the lone array at the root, if that has metadata of this `format`.
     async fn listing(&self, format: ZarrFormat) -> Result<Option<GroupListing>> {
-        let key = array_key(format, "");
-        let (document, version) = self.versioned(&key).await?;
-        let group = match document {
-            Some(array) if array.get("node_type") != Some(&json!("group")) => {
-                let array = self.description(format, "", array, version).await?;
-                let arrays = BTreeMap::from([(lone_name(self.location), Ok(array))]);
-                let (attributes, groups) = Default::default();
-                return Ok(Some(GroupListing { attributes, arrays, groups }));
+        let group = async {
+            match format {
+                ZarrFormat::V3 => Ok(None),
+                ZarrFormat::V2 => self.json(".zgroup").await,
             }
-            group => self.group(format, group).await?,
         };
-        let Some((attributes, copies)) = group else { return Ok(None) };
-        Ok(Some(self.members(format, attributes, copies).await?))
-    }
-
-    /// The group's attributes, and the consolidated metadata if its document has that too. In version 3 that is
-    /// the `document` which an array would have.
-    async fn group(
-        &self,
-        format: ZarrFormat,
-        document: Option<Attributes>,
-    ) -> Result<Option<(Attributes, Option<Attributes>)>> {
-        match format {
-            ZarrFormat::V3 => {
-                let Some(mut group) = document else { return Ok(None) };
+        let (node, group) = join(self.node(format, ""), group).await;
+        let node = node?;
+        if node.is_array() {
+            let array = self.description(format, "", node)?;
+            let arrays = BTreeMap::from([(lone_name(self.location), Ok(array))]);
+            let (attributes, groups) = Default::default();
+            return Ok(Some(GroupListing { attributes, arrays, groups }));
+        }
+        let (attributes, copies) = match (format, node.document.0) {
+            (ZarrFormat::V3, Some(mut group)) => {
                 self.check_fields("zarr.json", &group, &GROUP_FIELDS)?;
                 let attributes = group.remove("attributes").filter(|value| !value.is_null());
                 let attributes = attributes.map(|value| self.typed("zarr.json", value));
-                let copies = object_at(group, "/consolidated_metadata/metadata");
-                Ok(Some((attributes.transpose()?.unwrap_or_default(), copies)))
+                (attributes.transpose()?, object_at(group, "/consolidated_metadata/metadata"))
             }
-            ZarrFormat::V2 => match self.json(".zgroup").await? {
-                Some(_) => Ok(Some((self.json(".zattrs").await?.unwrap_or_default(), None))),
-                None => Ok(None),
-            },
-        }
+            (ZarrFormat::V2, _) if group?.is_some() => (node.attributes?.0, None),
+            _ => return Ok(None),
+        };
+        Ok(Some(self.members(format, attributes.unwrap_or_default(), copies).await?))
+    }
+
+    /// Reads the documents of the array or group in `folder`, in one round trip.
+    async fn node(&self, format: ZarrFormat, folder: &str) -> Result<NodeDocuments> {
+        let attributes = async {
+            match format {
+                ZarrFormat::V3 => Ok((None, Version::ABSENT)),
+                ZarrFormat::V2 => self.versioned(&key_in(folder, ".zattrs")).await,
+            }
+        };
+        let (document, attributes) =
+            join(self.versioned(&array_key(format, folder)), attributes).await;
+        Ok(NodeDocuments { document: document?, attributes })
     }
 
     async fn members(
@@ -294,22 +310,18 @@ impl DocumentReader<'_> {
 
     /// The array in `folder`, unless that is a group or no Zarr node at all.
     async fn array(&self, format: ZarrFormat, folder: &str) -> Result<Option<ArrayDescription>> {
-        match self.versioned(&array_key(format, folder)).await? {
-            (Some(array), version) if array.get("node_type") != Some(&json!("group")) => {
-                self.description(format, folder, array, version).await.map(Some)
-            }
-            _ => Ok(None),
-        }
+        let node = self.node(format, folder).await?;
+        node.is_array().then(|| self.description(format, folder, node)).transpose()
     }
 
-    /// The array in `folder`, given its `document` and the `version` of that. In version 2 it reads the attributes.
-    async fn description(
+    /// The array in `folder`, given its documents.
+    fn description(
         &self,
         format: ZarrFormat,
         folder: &str,
-        mut document: Attributes,
-        version: Version,
+        node: NodeDocuments,
     ) -> Result<ArrayDescription> {
+        let (mut document, version) = (node.document.0.unwrap_or_default(), node.document.1);
         let key = array_key(format, folder);
         let mut documents = vec![(key.clone(), version)];
         if format == ZarrFormat::V3 {
@@ -329,7 +341,7 @@ impl DocumentReader<'_> {
                 let mut v2: ArrayMetadataV2 = self.typed(&key, document.into())?;
                 simplify(&mut v2);
                 let key = key_in(folder, ".zattrs");
-                let (attributes, version) = self.versioned(&key).await?;
+                let (attributes, version) = node.attributes?;
                 documents.push((key.clone(), version));
                 let mut attributes = attributes.unwrap_or_default();
                 let names = attributes.remove(DIMENSIONS).unwrap_or_default();
