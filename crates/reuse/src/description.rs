@@ -167,9 +167,9 @@ impl ResultDescription {
         disk_bytes(self.encoded_bytes() as u64 + 8) + version_bytes.next_multiple_of(BLOCK_BYTES)
     }
 
-    /// The sub-shuffle that computes the result.
-    pub fn sub_shuffle(&self) -> &SubShuffle {
-        &self.sub_shuffle
+    /// About how many elements are decoded to compute the result.
+    pub fn decoded_elements(&self) -> u64 {
+        self.sub_shuffle.decoded_elements()
     }
 
     /// The number of input chunks that the result is made from.

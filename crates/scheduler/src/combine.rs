@@ -23,7 +23,7 @@ use crate::{
 };
 
 /// How many jobs at the head of the queue are searched, since that is done under the lock.
-pub(crate) const MAX_SEARCHED_JOBS: usize = 64;
+const MAX_SEARCHED_JOBS: usize = 64;
 /// The most other jobs that one attempt computes for.
 const MAX_COMBINED_JOBS: usize = 8;
 

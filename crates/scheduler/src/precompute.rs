@@ -22,7 +22,6 @@ use tokio::time::Instant;
 use crate::{
     EndReason, Job, JobId,
     cache_index::UNWRITABLE,
-    combine::MAX_SEARCHED_JOBS,
     job::{CacheCandidate, PendingReason, Precomputation},
     state::ClusterState,
     work::is_worth_awaiting,
@@ -32,11 +31,6 @@ use crate::{
 const MAX_CRASHES: u32 = 2;
 /// An attempt that precomputes is given up if it needs a leader after this many, in case it kills them.
 const MAX_LEADERS: u32 = 3;
-
-/// Statistics whose input costs the store at most this many times the request's own are always computed.
-const MAX_FREE_COST_FACTOR: f64 = 1.5;
-/// A job of at most this many sub-shuffles is short.
-const MAX_SHORT_SUB_SHUFFLES: u64 = 5;
 
 /// A task that contains a job's own sub-shuffle, and is run in its place if it fits the nodes.
 #[derive(Clone)]
@@ -64,9 +58,6 @@ pub(crate) fn missing_statistics(
     id: JobId,
     index: u64,
 ) -> Option<Arc<Precomputation>> {
-    if !may_fetch_for_statistics(state, id, index)? {
-        return None;
-    }
     let ClusterState { attempts, jobs, cache, .. } = state;
     let job = jobs.get_mut(id)?;
     let mut statistics = job.precomputation(index)?.clone();
@@ -99,29 +90,6 @@ pub(crate) fn missing_statistics(
         return None;
     }
     Some(statistics)
-}
-
-/// Whether sub-shuffle `index` of the job `id` may fetch all that its declared statistics need. A region
-/// fetches far more than its own parts only in a short job, and while no other short job needs that store
-/// (journal 4560).
-fn may_fetch_for_statistics(state: &ClusterState, id: JobId, index: u64) -> Option<bool> {
-    let job = state.jobs.get(id)?;
-    let (declared, estimate) = (&job.precomputation(index)?.declared, job.estimate());
-    let Some(own) = job.description(index).filter(|_| !job.is_fill()) else { return Some(true) };
-    let [own, declared] = [own, declared]
-        .map(|result| result.sub_shuffle().fetch_cost(estimate.partial_read_elements) as f64);
-    let is_short = |job: &Job| job.plan().physical.sub_shuffles() <= MAX_SHORT_SUB_SHUFFLES;
-    let needs_store = |other: &Job| {
-        other.id() != id && other.estimate().store == estimate.store && other.uncommitted() > 0
-    };
-    let others = state.jobs.order().iter().filter_map(|&other| state.jobs.active(other));
-    let is_alone = || !others.take(MAX_SEARCHED_JOBS).any(|job| is_short(job) && needs_store(job));
-    let x = std::env::var("GS_X").unwrap_or_default();
-    Some(
-        x == "whole"
-            || declared <= MAX_FREE_COST_FACTOR * own
-            || x != "none" && is_short(job) && is_alone(),
-    )
 }
 
 /// The part of the `statistics` that sub-shuffle `index` of `job` should compute next, if only the

@@ -78,18 +78,15 @@ pub(crate) fn is_worth_awaiting(
 ) -> bool {
     let (other, progress) = (&running.attempt.task.sub_shuffle, &running.progress);
     let left = 1.0 - progress.done;
-    let both = [other, wanted.sub_shuffle()];
+    let (theirs, ours) = (other.decoded_elements() as f64, wanted.decoded_elements() as f64);
     // Until an attempt has shown otherwise, its store is taken to be its limit. The operator has said
     // the same of a declared archive.
     if running.is_precomputing()
         || progress.is_store_bound
         || progress.done == 0.0 && estimate.store.is_some()
     {
-        let request_elements = estimate.partial_read_elements;
-        let [theirs, ours] = both.map(|own| own.fetch_cost(request_elements) as f64);
         return left * theirs <= MAX_AWAITED_FACTOR * ours;
     }
-    let [theirs, ours] = both.map(|own| own.decoded_elements() as f64);
     left * (DECODING_COST * theirs + other.elements() as f64)
         <= MAX_AWAITED_FACTOR * (DECODING_COST * ours + estimate.elements)
 }

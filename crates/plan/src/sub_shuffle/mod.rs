@@ -131,14 +131,6 @@ impl SubShuffle {
         })
     }
 
-    /// What its inputs cost a store, in elements: the parts that readers decode, and `request_elements`
-    /// for the further requests of each chunk. Readers fetch a whole chunk if that costs less.
-    pub fn fetch_cost(&self, request_elements: u64) -> u64 {
-        let requests = request_elements.saturating_mul(self.inputs().into());
-        let whole = self.volume(|slice| length(&slice.stored_indices()));
-        whole.min(self.decoded_elements().saturating_add(requests))
-    }
-
     /// The number of input chunks.
     pub fn inputs(&self) -> u32 {
         self.grids().map(|(_, slices)| input_count(slices)).sum()

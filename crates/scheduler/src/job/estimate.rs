@@ -27,8 +27,6 @@ pub(crate) struct JobEstimate {
     pub input_bytes: u64,
     /// How many elements one sub-shuffle selects.
     pub elements: f64,
-    /// How many input elements cost the store as much as the requests for the parts of one chunk.
-    pub partial_read_elements: u64,
     pub store: Option<StoreId>,
 }
 
@@ -49,7 +47,6 @@ impl JobEstimate {
             store_bound_bytes: (fetched_bytes + request_bytes).max(work_bytes / 2.0),
             input_bytes: physical.bytes_read(),
             elements: physical.elements() as f64 / sub_shuffles,
-            partial_read_elements: store.map_or(0, |_| (PARTIAL_READ_BYTES / 4.0) as u64),
             store,
         }
     }

@@ -21,19 +21,12 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tokio::{
-    sync::MutexGuard,
-    time::{sleep, timeout},
-};
+use tokio::{sync::MutexGuard, task::yield_now, time::timeout};
 
 use crate::{Result, StoreWatch};
 
 /// A caller stops waiting for a lookup that has had no answer for this long, and makes its own.
 const MAX_SHARED_SILENCE: Duration = Duration::from_secs(1);
-
-/// A caller waits this long for others. The leaders of one job's sub-shuffles arrive about together, and one
-/// that just missed a lookup would wait for two (journal 4561).
-const GATHER_TIME: Duration = Duration::from_millis(3);
 
 /// The lookups that are under way in one bucket, by a hash of all that decides their answers.
 pub(crate) struct SharedLookups<T>(Mutex<BTreeMap<u128, Weak<LookupQueue<T>>>>);
@@ -78,7 +71,8 @@ impl<T: Clone + Default> SharedLookups<T> {
     ) -> Result<T> {
         let queue = self.queue_of(identity);
         let begun_before_call = queue.begun.load(SeqCst);
-        sleep(GATHER_TIME).await;
+        // Callers that one task starts together are all queued before the first of them begins.
+        yield_now().await;
         let Some(mut last) = queue.wait_for_turn().await else { return look_up.await };
         match &last.answer {
             Some(answer) if last.number > begun_before_call => return Ok(answer.clone()),
@@ -127,7 +121,7 @@ impl<T> LookupQueue<T> {
 #[cfg(test)]
 mod tests {
     use futures::future::{join_all, pending};
-    use tokio::time::Instant;
+    use tokio::time::{Instant, sleep};
 
     use super::*;
     use crate::Version;
@@ -152,8 +146,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn callers_share_only_a_lookup_that_begins_after_their_calls() {
-        let seen = versions_seen([0, 0, 2, 4, 50, 99, 104, 500].into_iter()).await;
-        assert_eq!(seen, [3, 3, 3, 103, 103, 103, 203, 503]);
+        let seen = versions_seen([0, 0, 0, 1, 50, 99, 101, 500].into_iter()).await;
+        assert_eq!(seen, [0, 0, 0, 100, 100, 100, 200, 500]);
     }
 
     #[tokio::test(start_paused = true)]
@@ -163,7 +157,7 @@ mod tests {
             biased;
             _ = lookups.share(1, pending()) => unreachable!(),
             own = lookups.share(1, async { Ok(vec![Version(7)]) }) => {
-                assert_eq!((own.unwrap(), start.elapsed()), (vec![Version(7)], GATHER_TIME + MAX_SHARED_SILENCE));
+                assert_eq!((own.unwrap(), start.elapsed()), (vec![Version(7)], MAX_SHARED_SILENCE));
             }
         }
     }
