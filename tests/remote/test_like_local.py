@@ -214,6 +214,20 @@ def test_a_small_question_takes_few_round_trips_and_leaves_nothing(institute):
         wait_until(lambda: not passed_through.exists(), "the temporary result to go")
 
 
+def test_the_result_of_a_compute_that_lost_its_network_is_kept(institute, monkeypatch):
+    def lost(*_):
+        monkeypatch.undo()
+        raise gs.ConnectionFailed("the lid is closed")
+
+    ada = institute.connect()
+    mean = ada.source(institute.era).t2m.mean("time")
+    monkeypatch.setattr(ada.remote, "pinned", lost)
+    with pytest.raises(gs.ConnectionFailed):
+        mean.compute()
+    kept = ada.job(ada.jobs()[0].id).result()
+    xr.testing.assert_equal(kept.t2m, mean.compute())
+
+
 @pytest.mark.parametrize("options", [{}, {"codec": "none"}, {"memory": "200MiB"}])
 def test_netcdf_has_the_same_bytes(institute, t2m, tmp_path, options):
     for name, source in {"here": gs.source(institute.era).t2m, "there": t2m}.items():

@@ -18,7 +18,13 @@ from gridshift import stores
 from gridshift.engine import Engine, JobRequest, Report, choice
 from gridshift.engine.interface import Opener
 from gridshift.engine.units import size
-from gridshift.errors import GridshiftError, IncompleteResult, RequestRefused, UnknownName
+from gridshift.errors import (
+    ConnectionFailed,
+    GridshiftError,
+    IncompleteResult,
+    RequestRefused,
+    UnknownName,
+)
 from gridshift.locations import Location
 from gridshift.remote import plans
 from gridshift.remote.connection import TOKEN_VARIABLE, Connection, Rejected, Token, as_errors
@@ -162,16 +168,20 @@ class RemoteEngine(Engine):
             raise RequestRefused(
                 f"{self} chooses where results pass through\n  Leave out temp_store."
             )
-        job = self.start(request, None, str)
+        job, is_kept = self.start(request, None, str), False
         try:
             job.wait(progress)
             store = self.pinned(self.locate(job.dest), job.id)
             assert isinstance(store, RemoteStore), "a temporary result is no repository"
             yield store
+        except ConnectionFailed:
+            is_kept = True  # Until the result expires, the job's id opens it.
+            raise
         finally:
-            # Python waits for this thread as it ends, and so leaves nothing behind.
-            with contextlib.suppress(RuntimeError):
-                threading.Thread(target=self._discard, args=(job.dest,), daemon=False).start()
+            if not is_kept:
+                # Python waits for this thread as it ends, and so leaves nothing behind.
+                with contextlib.suppress(RuntimeError):
+                    threading.Thread(target=self._discard, args=(job.dest,), daemon=False).start()
 
     def stage(self, request: JobRequest, folder: str, progress: bool | None) -> None:
         # The budget of memory is for this machine's copying.
