@@ -14,7 +14,7 @@ from support.multi_user import MultiUserCluster
 _HIDE = """
     mkdir -p "$1/.proc"; mount --rbind /proc "$1/.proc"; mount -t tmpfs none "$2"
     mount --bind /dev/null "$3"; mount -t tmpfs none /proc
-    cd "$1" && exec "$4" -u "$5" "$1/.proc" "$2" script.py
+    cd "$1" && exec "$4" -u -X faulthandler "$5" "$1/.proc" "$2" script.py
 """
 
 

@@ -6,6 +6,7 @@ be opened. PROC is where `/proc` has been moved. Any look at a path in FOREIGN e
 
 # These libraries have their own code for Windows, which they choose by `sys.platform`.
 import asyncio  # noqa: F401
+import builtins
 import contextlib
 import ctypes
 import importlib
@@ -19,7 +20,7 @@ import traceback
 
 import psutil
 
-MODULES = ("fcntl", "grp", "posix", "pty", "pwd", "resource", "termios")
+MODULES = ("fcntl", "grp", "pty", "pwd", "resource", "termios")
 OF_OS = (
     *("fork", "forkpty", "register_at_fork", "killpg", "setsid", "uname", "sysconf", "statvfs"),
     *("getuid", "geteuid", "getgid", "getegid", "getgroups", "chown", "getxattr", "setxattr"),
@@ -69,6 +70,13 @@ def library(name, *arguments, load=ctypes.CDLL, **options):
     return load(name, *arguments, **options)
 
 
+def imported(name, *arguments, load=builtins.__import__, **options):
+    """Python 3.13 crashes if `posix` is taken out of `sys.modules`, as the other modules are."""
+    if name == "posix":
+        raise ModuleNotFoundError(name)
+    return load(name, *arguments, **options)
+
+
 def hide():
     psutil.PROCFS_PATH = PROC
     importlib.import_module("dask.array")
@@ -76,6 +84,7 @@ def hide():
     shutil._use_fd_functions, shutil._rmtree_impl = False, shutil._rmtree_unsafe
     ctypes.CDLL, os.stat, os.lstat = library, watched(os.stat), watched(os.lstat)
     sys.modules |= dict.fromkeys(MODULES)
+    builtins.__import__, os.process_cpu_count = imported, os.cpu_count
     for name in OF_OS:
         delattr(os, name)
     del socket.AF_UNIX, socket.MSG_NOSIGNAL, signal.SIGKILL, signal.SIGHUP
