@@ -115,6 +115,8 @@ async fn serve(
     http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(IDLE_TIMEOUT)
+        // The limit on the buffer alone lets a longer head through if one read brings all of it.
+        .max_header_size(MAX_HEAD_BYTES)
         .max_buf_size(MAX_HEAD_BYTES)
         // An answer is queued and not copied, so it keeps its reservation until it is sent.
         .writev(true)
