@@ -129,6 +129,12 @@ CALLS = {
     "dates": lambda apply, obs, _: apply(
         lambda x: x.where(x.lat > 42).idxmax("time"), obs.t, along="time"
     ),
+    "drops nothing": lambda apply, obs, _: apply(
+        lambda x: x.rolling(time=3).max().dropna("time").min("time"), obs.t, along="time"
+    ),
+    "mixes what it gets whole": lambda apply, obs, _: apply(
+        lambda x: (x.max(["time", "lon"]), x.shift(lon=3)), obs.t, along="time"
+    )[1],
     "no dimensions": lambda apply, obs, _: apply(lambda x: x * 2, obs.t.max(), along=[]),
     "stacked cells": lambda apply, obs, _: apply(
         lambda x: x.diff("time") * x.lat, obs.t.stack(cell=[*GRID]), along="time"
@@ -174,6 +180,16 @@ def test_a_job_stores_the_functions_attributes(obs, cluster, tmp_path):
         (lambda x: x.resample(time="YS").var(), None),
         (lambda x: x.resample(time="YS").count(), None),
         (lambda x: xr.apply_ufunc(np.log, x, keep_attrs=True), None),
+        (lambda x: x.groupby("time.month").quantile(0.5), "K"),
+        (lambda x: x.coarsen(time=3).var(), None),
+        (lambda x: x.weighted(x.step).mean("time"), "K"),
+        (lambda x: x.weighted(x.step).sum("time"), None),
+        (lambda x: x.copy(), "K"),
+        (lambda x: x.copy(data=x.values - 273.15), None),
+        (lambda x: (setattr(x, "values", x.values - 273.15), x)[1], None),
+        (lambda x: (x.__setitem__(..., x.values - 273.15), x)[1], None),
+        (lambda x: xr.ones_like(x).cumsum("time"), None),
+        (lambda x: x.swap_dims(time="step").idxmax("step"), None),
     ],
 )
 def test_units_are_kept_unless_a_step_may_have_changed_them(func, units, obs):
@@ -243,6 +259,10 @@ def test_a_block_that_is_unlike_the_trial_fails_the_job(change, words, obs, clus
         (lambda x: x - x.mean(), "depends on the other cells"),
         (lambda x: x.cumsum("lat"), "depends on the other cells"),
         (lambda x: x.shift(lon=-1), "depends on the other cells"),
+        (lambda x: x.rolling(lon=3, center=True).max(), "depends on the other cells"),
+        (lambda x: x.roll({"lon": 2}), "depends on the other cells"),
+        (lambda x: x.interpolate_na("lon"), "depends on the other cells"),
+        (lambda x: (x.max(["time", "lon"]), x.cumsum("lat")), r"of \['lat'\] depends on the other"),
         (lambda x: x * x.lat / x.lat.mean(), "depends on the other cells"),
         (lambda x: x.where(x > 290, drop=True), "the values or the block decide"),
         (lambda x: x.sortby(x.mean(["lat", "lon"])), "its labels along time"),
@@ -255,6 +275,14 @@ def test_a_block_that_is_unlike_the_trial_fails_the_job(change, words, obs, clus
 def test_a_function_that_cannot_run_on_tiles_is_refused(func, words, obs):
     with pytest.raises(gridshift.RequestRefused, match=words):
         gridshift.apply(func, obs.t, along="time")
+
+
+@pytest.mark.parametrize(
+    "func", [lambda x: x.dropna("time").sum("time"), lambda x: x.fillna(x.mean())]
+)
+def test_a_function_that_mixes_cells_through_missing_values_fails_on_those(func, obs):
+    with pytest.raises(gridshift.FunctionFailed, match="values are missing here"):
+        gridshift.apply(func, obs.t.where(obs.t < 900), along="time").compute()
 
 
 def test_arguments_that_do_not_fit_are_refused(obs):

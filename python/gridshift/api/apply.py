@@ -93,14 +93,19 @@ def applied(
         for key, own in inferred.arrays.items()
     }
     call = FunctionCall(arguments, templates)
-    if lacking := sorted(sample.cells.keys() - call.kept):
+    lacking, parted = sorted(sample.cells.keys() - call.kept), call.kept.intersection(sample.cells)
+    if lacking:
         reason = f"Some of its variables lack {lacking}, so it gets all of that. Leave them out."
-        _check_fits(udf, arguments, call.kept.intersection(sample.cells), reason)
-    elif outcome.mixes_cells and not udf.per_cell:
-        raise RequestRefused(
-            f"the result of {udf.name} for one cell of {[*sample.cells]} depends on the other cells"
-            "\n  Add the dimensions that it works along to `along`."
-        )
+        _check_fits(udf, arguments, parted, reason)
+    if parted and not udf.per_cell and (outcome.mixes_cells or outcome.mixes_missing_cells):
+        if lacking:  # It may mix cells only along those, which it gets whole.
+            return applied(udf, args, kwargs, [*core, *lacking])
+        if outcome.mixes_cells:
+            raise RequestRefused(
+                f"the result of {udf.name} for one cell of {[*sample.cells]} depends on the other "
+                "cells\n  Add the dimensions that it works along to `along`."
+            )
+        adapter = functools.partial(blocks.on_complete_values, adapter=adapter)
     of_parts = [part.checked for part in inferred.parts]
     variables = call.variables(
         udf,

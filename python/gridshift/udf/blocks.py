@@ -101,6 +101,19 @@ def call(
     return tuple(plain) if isinstance(returned, tuple) else plain
 
 
+def on_complete_values(
+    arguments: Sequence[np.ndarray], region: Region, *, adapter: Callable[..., Sequence[Part]]
+) -> Sequence[Part]:
+    """Calls `adapter`, whose result would depend on the blocks if any value were missing."""
+    if any(values.dtype.kind == "f" and np.isnan(values).any() for values in arguments):
+        raise ValueError(
+            "values are missing here, and then its result for one cell depends on the other cells, "
+            "as with dropna or fillna(x.mean()). Keep NaN in place, or add the cells' dimensions "
+            "to `along`."
+        )
+    return adapter(arguments, region)
+
+
 @contextlib.contextmanager
 def _as_in_a_large_array() -> Iterator[None]:
     """Has xclim find runs as it does with Dask or above `npts_opt` cells, which no block reaches.
@@ -131,7 +144,7 @@ def _plain(part: Part) -> Part:
     part = without_stacked_indexes(part).copy(deep=False)
     for array in arrays_of(part).values():
         if hasattr(array.data, "magnitude"):  # A quantity of Pint, as MetPy returns.
-            array.attrs["units"], array.data = str(array.data.units), array.data.magnitude
+            array.data, array.attrs["units"] = array.data.magnitude, str(array.data.units)
         if not isinstance(array.data, np.ndarray):
             array.data = array.values
         if array.dtype.kind == "M":

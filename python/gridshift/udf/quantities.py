@@ -6,8 +6,11 @@ of Gridshift.
 
 from __future__ import annotations
 
+import contextlib
 import functools
+import importlib
 import inspect
+import itertools
 import sys
 from collections.abc import Callable, Collection
 from typing import Any
@@ -19,13 +22,16 @@ DESCRIPTIONS = (*QUANTITY, "cell_methods")
 _OPERATORS = "add and eq floordiv ge gt le lt matmul mod mul ne or pow sub truediv xor"
 _CHANGE_UNITS = (
     "__array_ufunc__ all any apply_ufunc argmax argmin corr count cov cumprod cumulative_integrate "
-    "differentiate dot integrate isin isnull notnull polyval prod rank sum_of_squares "
-    "sum_of_weights var"
+    "curvefit differentiate dot full_like idxmax idxmin integrate isin isnull notnull ones_like "
+    "polyfit polyval prod rank sum_of_squares sum_of_weights var zeros_like"
 )
 """With `_OPERATORS`, xarray's methods and functions that may change units."""
 _KEEP_UNITS = "cumsum first last max mean median min percentile quantile std sum"
-"""The functions with which `reduce` keeps units. Each has a twin such as `nanmax` too."""
+"""The methods that keep units, whatever xarray and flox compute them with, and the functions with
+which `reduce` does. Each of those has a twin such as `nanmax` too."""
 _MODULES_OF_GROUPS = ("groupby", "resample", "rolling", "weighted")
+_running: list[str] = []
+"""The methods of `_KEEP_UNITS` that have been called, and have not returned."""
 
 
 class Inherited(str):
@@ -50,6 +56,7 @@ def watching(task: Callable[..., Any], *arguments: Any) -> Any:
     methods = [*_CHANGE_UNITS.split(), "reduce"]
     operators = [f"__{side}{name}__" for name in _OPERATORS.split() for side in ("", "r", "i")]
     names: dict[Any, list[str]] = {}
+    _import_modules_of_groups()
     for name, module in sys.modules.copy().items():
         if name.startswith("xarray.") and name.endswith(_MODULES_OF_GROUPS):
             classes = (kind for kind in vars(module).values() if isinstance(kind, type))
@@ -64,13 +71,66 @@ def watching(task: Callable[..., Any], *arguments: Any) -> Any:
             )
             if is_of_xarray and name in own_names:
                 setattr(holder, name, _inheriting(method))
+            elif is_of_xarray and name in _KEEP_UNITS.split():
+                setattr(holder, name, _keeping(method))
+    _watch_new_values()
     return task(*arguments)
+
+
+def _import_modules_of_groups() -> None:
+    """xarray imports each with its first use, and has moved them between versions."""
+    for package, name in itertools.product(("core", "computation"), _MODULES_OF_GROUPS):
+        with contextlib.suppress(ModuleNotFoundError):
+            importlib.import_module(f"xarray.{package}.{name}")
+
+
+def _watch_new_values() -> None:
+    """Has an array that is given other values, by any code but xarray's, lose its stated units."""
+    array: Any = xr.DataArray
+    copy, set_item = array.copy, array.__setitem__
+
+    def note(holder: Any) -> Any:
+        frame: Any = sys._getframe(2)
+        frame = frame.f_back if frame.f_code.co_name == "__setattr__" else frame
+        caller = str(frame.f_globals.get("__name__"))
+        return holder if caller.startswith(("xarray.", "gridshift.")) else as_inherited(holder)
+
+    def copied(own: Any, deep: bool = True, data: Any = None) -> Any:
+        return copy(own, deep) if data is None else note(copy(own, deep, data))
+
+    def assigned(own: Any, key: Any, value: Any) -> None:
+        set_item(own, key, value)
+        is_fill_value = getattr(value, "ndim", 0) == 0
+        if not (isinstance(key, str) or is_fill_value):  # Text names a coordinate.
+            note(own)
+
+    def watched(held: Any) -> Any:
+        return held.setter(lambda own, values: (held.fset(own, values), note(own)))
+
+    array.copy, array.__setitem__ = copied, assigned
+    array.data, array.values = watched(array.data), watched(array.values)
+
+
+def _keeping(method: Callable[..., Any]) -> Callable[..., Any]:
+    @functools.wraps(method)
+    def call(own: Any, *args: Any, **kwargs: Any) -> Any:
+        if method.__name__ == "sum" and hasattr(own, "weights"):  # Those may be areas.
+            return as_inherited(method(own, *args, **kwargs))
+        _running.append(method.__name__)
+        try:
+            return method(own, *args, **kwargs)
+        finally:
+            _running.pop()
+
+    return call
 
 
 def _inheriting(method: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(method)
     def call(*args: Any, **kwargs: Any) -> Any:
         result = method(*args, **kwargs)
+        if _running:
+            return result
         if method.__name__ == "reduce":
             func = args[1] if args[1:] else kwargs.get("func")
             if str(getattr(func, "__name__", "")).removeprefix("nan") in _KEEP_UNITS.split():

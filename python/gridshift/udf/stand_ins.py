@@ -6,14 +6,18 @@ This module is pickled by value, so it must import nothing of Gridshift.
 from __future__ import annotations
 
 import contextlib
+import functools
+import inspect
 import re
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
 
 Block = tuple[list[np.ndarray], dict[str, slice]]
 """The arguments and the region with which an adapter is called."""
+Place = Mapping[str, int]
+"""The index of one cell of a block, by dimension."""
 Adapter = Callable[..., Sequence[Any]]
 """Calls a function on a block, and returns NumPy arrays or xarray objects."""
 
@@ -41,6 +45,10 @@ _KINDS: tuple[Callable[[np.ndarray, np.ndarray], np.ndarray], ...] = (
 """The values to try in turn, from random ones in the usual range and random fractions."""
 _TOLERANCE = 1e-4
 """A solver may go on until all cells of its block have converged, which changes late digits."""
+_GAP_TOLERANCE = 0.1
+"""With a NaN anywhere in a block, SciPy and `polyfit` use other algorithms for all of its cells."""
+_ALONG_NEIGHBOURS = "bfill coarsen ffill interpolate_na roll rolling rolling_exp shift"
+"""xarray's methods that may reach further along a dimension than the two cells of a trial."""
 
 
 class Argument(NamedTuple):
@@ -79,18 +87,25 @@ class Sample(NamedTuple):
         arrays, region = alone.block(kind, seed=1)
         return arrays, region | {dim: slice(size - 1, size) for dim, size in self.cells.items()}
 
-    def overlapping(self, kind: int) -> tuple[Block, dict[str, int]]:
-        """A block that shares only the last cell of the first one, and that cell's place in it.
+    def with_cell(self, block: Block, place: Place, values: Sequence[Any]) -> Block:
+        """A copy of `block` in which each array has one of `values` in the cell at `place`."""
+        arrays = [array.copy() for array in block[0]]
+        for cell, own in zip(self.cell(arrays, place), values, strict=True):
+            cell[...] = own
+        return arrays, block[1]
 
-        It has the same shape, since a sum's rounding depends on that.
-        """
-        (before, region), (arrays, _) = self.block(kind), self.block(kind, seed=2)
-        moved = [dim for dim, size in self.cells.items() if size > 2]
-        places = dict.fromkeys(self.cells, -1) | dict.fromkeys(moved, 0)
-        for old, new in zip(before, arrays, strict=True):
-            last = (-1 if dim in places else slice(None) for dim in self.sizes)
-            new[(*(places.get(dim, slice(None)) for dim in self.sizes), ...)] = old[(*last, ...)]
-        return (arrays, region | dict.fromkeys(moved, slice(1, 3))), places
+    def cell(self, arrays: Sequence[np.ndarray], place: Place) -> list[np.ndarray]:
+        """A view of each of a block's `arrays`, at one `place`."""
+        return [own[(*(place.get(dim, slice(None)) for dim in self.sizes), ...)] for own in arrays]
+
+    def masked(self, block: Block, place: Place) -> Block:
+        """A copy of `block` in which all floats are missing in the cell at `place`."""
+        cells = zip(self.arguments, self.cell(block[0], place), strict=True)
+        values = [
+            np.nan if cell.dtype.kind == "f" and self.cells.keys() & argument.dims else cell
+            for argument, cell in cells
+        ]
+        return self.with_cell(block, place, values)
 
 
 class Outcome(NamedTuple):
@@ -103,6 +118,8 @@ class Outcome(NamedTuple):
     """The results for the last cell, unless the function has failed there."""
     is_random: bool = False
     mixes_cells: bool = False
+    mixes_missing_cells: bool = False
+    """Whether it mixes cells only where values are missing, as `dropna` does."""
 
 
 def once(adapter: Adapter, sample: Sample) -> Outcome:
@@ -124,18 +141,76 @@ def twice(adapter: Adapter, sample: Sample) -> Outcome:
 
 def on_other_cells(adapter: Adapter, sample: Sample) -> Outcome:
     """Also finds what depends on the values, and whether the function mixes the sample's cells."""
+    reached = _watch_for_neighbours(sample.cells)
     outcome = once(adapter, sample)
     with contextlib.suppress(Exception):  # A fit may fail on any values. A job checks each block.
         outcome = outcome._replace(elsewhere=adapter(*sample.last_cell(outcome.kind)))
+    if reached:
+        return outcome._replace(mixes_cells=True)
     if any(sample.sizes[dim] > 1 for dim in sample.cells):
         with contextlib.suppress(Exception):
-            block, places = sample.overlapping(outcome.kind)
-            last = dict.fromkeys(places, -1)
-            before = [part.isel(last, missing_dims="ignore") for part in outcome.results]
-            after = [part.isel(places, missing_dims="ignore") for part in adapter(*block)]
-            if not are_close(before, after, _TOLERANCE):
-                outcome = outcome._replace(mixes_cells=not _is_random(adapter, sample, outcome))
+            mixed = _with_mixing(adapter, sample, outcome)
+            if mixed is not outcome and not _is_random(adapter, sample, outcome):
+                return mixed
     return outcome
+
+
+def _watch_for_neighbours(dims: Collection[str]) -> list[str]:
+    """A list that grows whenever a method in `_ALONG_NEIGHBOURS` is called along one of `dims`.
+
+    It changes xarray for good, so it is only for the process of a trial.
+    """
+    import xarray as xr
+
+    reached: list[str] = []
+
+    def noting(method: Callable[..., Any]) -> Callable[..., Any]:
+        @functools.wraps(method)
+        def call(array: Any, /, *args: Any, **kwargs: Any) -> Any:
+            windows = dict.fromkeys(kwargs.keys() - inspect.signature(method).parameters.keys())
+            for given in (*args[:1], kwargs.get("dim"), kwargs.get("shifts"), windows):
+                names = given if isinstance(given, Mapping) else [given]
+                reached.extend(name for name in names if isinstance(name, str) and name in dims)
+            return method(array, *args, **kwargs)
+
+        return call
+
+    for holder in (xr.DataArray, xr.Dataset):
+        for name in _ALONG_NEIGHBOURS.split():
+            setattr(holder, name, noting(getattr(holder, name)))
+    return reached
+
+
+def _with_mixing(adapter: Adapter, sample: Sample, outcome: Outcome) -> Outcome:
+    """`outcome`, or a copy that says in which way a cell's result changes with its neighbours.
+
+    The first block's last cell is put into another block, which is moved by one if there is room.
+    All blocks have the same shape, since a sum's rounding depends on that.
+    """
+    moved = [dim for dim, size in sample.cells.items() if size > 2]
+    last = dict.fromkeys(sample.cells, -1)
+    shared = last | dict.fromkeys(moved, 0)
+    opposite = {dim: -1 - index for dim, index in shared.items()}
+
+    def block(seed: int) -> Block:
+        arrays, region = sample.block(outcome.kind, seed)
+        return arrays, region | dict.fromkeys(moved, slice(1, 3))
+
+    def at(place: Place, results: Sequence[Any]) -> list[Any]:
+        return [part.isel(place, missing_dims="ignore") for part in results]
+
+    before, cell = at(last, outcome.results), sample.cell(sample.block(outcome.kind)[0], last)
+    complete = sample.with_cell(block(2), shared, cell)
+    masked = sample.masked(complete, opposite)
+    masked_again = sample.with_cell(block(3), opposite, sample.cell(masked[0], opposite))
+    if not are_close(before, at(shared, adapter(*complete)), _TOLERANCE):
+        return outcome._replace(mixes_cells=True)
+    results = adapter(*masked)
+    is_mixed = not are_close(before, at(shared, results), _GAP_TOLERANCE)
+    filled = at(opposite, results)
+    if not is_mixed and any(np.nan_to_num(array).any() for array in _arrays_in(filled)):
+        is_mixed = not are_close(filled, at(opposite, adapter(*masked_again)), _TOLERANCE)
+    return outcome._replace(mixes_missing_cells=True) if is_mixed else outcome
 
 
 def _is_random(adapter: Adapter, sample: Sample, outcome: Outcome) -> bool:
