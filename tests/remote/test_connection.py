@@ -6,6 +6,7 @@ This needs neither the binary nor Unix, so the release also runs it on macOS and
 import base64
 import contextlib
 import hashlib
+import itertools
 import json
 import logging
 import pickle
@@ -16,6 +17,7 @@ import threading
 import traceback
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import PureWindowsPath
+from types import SimpleNamespace
 from urllib.parse import parse_qs, urlsplit
 
 import numpy as np
@@ -221,6 +223,21 @@ def test_patience_ends(server):
     server.faults += [proxy(504)] * 99
     with pytest.raises(gs.ConnectionFailed, match="status 504"):
         institute.jobs()
+
+
+def test_a_call_outlasts_the_longest_pacing_of_queries(server, monkeypatch):
+    institute = connect(server)
+    clock = SimpleNamespace(monotonic=itertools.count(step=10).__next__, sleep=lambda _: None)
+    monkeypatch.setattr("gridshift.remote.connection.time", clock)
+    server.faults += [node(429, "overloaded")] * 15
+    assert institute.jobs() == []
+
+
+def test_a_proxy_that_takes_no_long_body_is_named(server):
+    institute = connect(server)
+    server.faults.append(proxy(413))
+    with pytest.raises(gs.RequestRefused, match="client_max_body_size"):
+        institute.open("/results/t.zarr")
 
 
 def test_a_refusal_is_not_repeated(server):

@@ -11,6 +11,7 @@ import pytest
 import xarray as xr
 
 import gridshift as gs
+from gridshift.remote.store import RemoteStore
 from support import files, gridshift, wait_until
 from support.data.archives import weather, write
 from support.faults.link import Link
@@ -234,6 +235,30 @@ def test_netcdf_has_the_same_bytes(institute, t2m, tmp_path, options):
         source.resample(time="D").mean().to_netcdf(tmp_path / name / "mean.nc", **options)
     assert [*files(tmp_path / "there")] == [tmp_path / "there/mean.nc"]
     assert (tmp_path / "there/mean.nc").read_bytes() == (tmp_path / "here/mean.nc").read_bytes()
+
+
+def test_a_download_that_fails_leaves_nothing(ada, tmp_path, monkeypatch):
+    def fetch(store, key, fetch=RemoteStore.fetch):
+        if key.startswith("t2m/c/2/"):
+            raise gs.IncompleteResult("this chunk is lost")
+        return fetch(store, key)
+
+    monkeypatch.setattr(RemoteStore, "fetch", fetch)
+    t2m = ada.source("synth://?years=2001..2001&grid=8x8").t2m.chunk(time=500)
+    with pytest.raises(gs.IncompleteResult):
+        t2m.to_netcdf(tmp_path / "t2m.nc")
+    assert [*tmp_path.iterdir()] == []
+
+
+def test_no_call_with_an_operand_is_longer_than_a_proxy_usually_takes(ada, monkeypatch):
+    def call(method, route, body=None, call=ada.remote.connection.call, **options):
+        assert len(body or b"") <= 1 << 20
+        return call(method, route, body, **options)
+
+    monkeypatch.setattr(ada.remote.connection, "call", call)
+    source = "synth://?years=2001..2001&grid=4x5"
+    there, here = ada.source(source).t2m, gs.source(source).t2m
+    xr.testing.assert_equal(*((it * noise(here)).max("time").compute() for it in (there, here)))
 
 
 def test_a_series_of_files_is_continued_only_by_its_name(t2m, tmp_path):

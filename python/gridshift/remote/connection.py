@@ -25,14 +25,13 @@ from gridshift.remote.transport import Transport, is_distrust
 TOKEN_VARIABLE = "GRIDSHIFT_TOKEN"
 _API_HEADER = "Gridshift-Api"
 """Every answer of a node has this header. One without it comes from a proxy."""
-_STILL_PLANNING, _TOO_MANY = 202, 429
-_PASSING = frozenset({408, _TOO_MANY, 500, 502, 503, 504})
+_STILL_PLANNING, _TOO_LONG = 202, 413
+_PASSING = frozenset({408, 429, 500, 502, 503, 504})
 """The statuses after which the same call may succeed."""
 _CONNECT_TIMEOUT_S = 10
 _READ_TIMEOUT_S = 30
 _WORK_TIMEOUT_S = 330
 """For a call with a body, which may have to list a large archive."""
-_MAX_PATIENCE_AT_A_LIMIT_S = 30
 _FIRST_PAUSE_S, _MAX_PAUSE_S = 0.05, 3
 _MAX_COUNTED_S = 60
 """An attempt uses up no more patience than this, since the machine may have slept through it."""
@@ -155,6 +154,11 @@ class Connection:
         if _API_HEADER not in answer.headers:
             if answer.status in _PASSING:
                 raise Cut(f"a proxy has answered with status {answer.status}")
+            if answer.status == _TOO_LONG:
+                raise RequestRefused(
+                    f"a proxy before {self.url} does not pass on so long a request\n"
+                    "  Ask its operator to allow longer bodies, as by nginx's client_max_body_size."
+                )
             what = "a redirect, which is not followed" if answer.status // 100 == 3 else "no node"
             raise ConnectionFailed(
                 f"{self.url} has answered with status {answer.status}: that is {what}\n"
@@ -172,8 +176,7 @@ class Connection:
             try:
                 return attempt()
             except Rejected as rejected:
-                at_a_limit = rejected.status == _TOO_MANY and spent_s >= _MAX_PATIENCE_AT_A_LIMIT_S
-                if rejected.status not in _PASSING or at_a_limit or spent_s >= patience_s:
+                if rejected.status not in _PASSING or spent_s >= patience_s:
                     raise
                 reason, pause_s = rejected.failure.message, max(pause_s, rejected.retry_after_s)
             except CUTS as error:

@@ -38,6 +38,8 @@ _OF_RESULTS = ("verify", "snapshot")
 """The queries whose location is a `dest`. That of any other is a `source`."""
 _PATIENCE_TO_TIDY_S = 3
 """The cluster removes a temporary result by itself in the end."""
+_MAX_UNSPLIT_BYTES = 1 << 20
+"""A longer job's operands are sent chunk by chunk. By default nginx takes no longer body."""
 
 
 class RemoteEngine(Engine):
@@ -146,7 +148,7 @@ class RemoteEngine(Engine):
         fields = {"source": request.source or None, "plan": plan, "dest": dest, "mode": mode}
         fields["allow_loss"] = switches.get("allow_loss") or None
         body, attachments = plans.body_of(**fields), []
-        if len(body) > self.greeting["max_body_bytes"]:
+        if len(body) > min(self.greeting["max_body_bytes"], _MAX_UNSPLIT_BYTES):
             attachments = plans.take_attachments(plan)
             body = self._fitting(plans.body_of(**fields))
 
@@ -193,9 +195,11 @@ class RemoteEngine(Engine):
                 if os.path.lexists(folder):  # An earlier download may be of another request.
                     shutil.rmtree(folder)
                 result.copy_to(Path(folder))
-            except OSError as error:
-                shutil.rmtree(folder, ignore_errors=True)
-                raise GridshiftError(f"cannot write {folder}: {error}") from error
+            except BaseException as error:
+                shutil.rmtree(folder, ignore_errors=True)  # No later call resumes a download.
+                if isinstance(error, OSError):
+                    raise GridshiftError(f"cannot write {folder}: {error}") from error
+                raise
 
     def _discard(self, dest: str) -> None:
         with contextlib.suppress(Rejected, GridshiftError):

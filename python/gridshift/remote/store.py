@@ -11,8 +11,9 @@ import base64
 import concurrent.futures
 import contextlib
 import functools
+import itertools
 import re
-from collections import deque
+import threading
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -102,22 +103,25 @@ class RemoteStore(BasicStore):
             if not (file := folder / key).resolve().is_relative_to(folder.resolve()):
                 raise RequestRefused(f"{key} cannot be the name of a file here\n  Rename it first.")
             data = self.files[key] if key in self.files else self.fetch(key)
-            file.parent.mkdir(parents=True, exist_ok=True)
-            with file.open("xb") as written:  # Some file systems take `T` and `t` for one name.
-                written.write(data)
+            with writing:
+                if not has_ended.is_set():
+                    file.parent.mkdir(parents=True, exist_ok=True)
+                    with file.open("xb") as written:  # A file system may take `T` for `t`.
+                        written.write(data)
 
         async def copy_all(pending: Iterator[str]) -> None:
             async def copy_some() -> None:
-                for key in pending:
+                for key in itertools.takewhile(lambda _: not has_ended.is_set(), pending):
                     await _in_daemon_thread(functools.partial(copy, key))
 
             await asyncio.gather(*(copy_some() for _ in range(MAX_DOWNLOADS)))
 
-        left = deque(sorted(keys | self.files.keys()))
+        writing, has_ended = threading.Lock(), threading.Event()
         try:
-            sync(copy_all(_taken_from(left)))
+            sync(copy_all(iter(sorted(keys | self.files.keys()))))
         finally:
-            left.clear()  # After an error or an interrupt, no further download starts.
+            with writing:  # After an error or an interrupt, the caller may remove the folder.
+                has_ended.set()
 
     def fetch(self, key: str, part: ByteRequest | None = None) -> bytes:
         """The file `key`, or a `part` of it."""
@@ -148,12 +152,6 @@ class RemoteStore(BasicStore):
             while not connection.persist(attempt):
                 pass
         return bytes(download.data)
-
-
-def _taken_from(queue: deque[str]) -> Iterator[str]:
-    with contextlib.suppress(IndexError):
-        while True:
-            yield queue.popleft()
 
 
 class _Download:

@@ -22,6 +22,8 @@ MAX_DOWNLOADS = 6
 """How many files one process reads at once. A cluster limits each user's connections."""
 _MAX_IDLE_S = 30
 """Older connections are not used again. After a closed lid they would swallow a call in silence."""
+_KEEP_ALIVE = {"TCP_KEEPIDLE": 15, "TCP_KEEPALIVE": 15, "TCP_KEEPINTVL": 5, "TCP_KEEPCNT": 3}
+"""A call that waits on a dead connection fails within 30 s. macOS has the second for the first."""
 _LOOPBACK = re.compile(r"localhost|127(\.\d+){3}|::1")
 
 
@@ -71,10 +73,14 @@ class Transport:
         self.pid = os.getpid()
         self.downloads = threading.BoundedSemaphore(MAX_DOWNLOADS)
         self._url, self._last_used = url, time.time()
-        keep_alive = (socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        keep_alive = [(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)] + [
+            (socket.IPPROTO_TCP, getattr(socket, name), value)
+            for name, value in _KEEP_ALIVE.items()
+            if hasattr(socket, name)
+        ]
         options: dict[str, Any] = {
             "maxsize": MAX_DOWNLOADS + 2,
-            "socket_options": [*HTTPConnection.default_socket_options, keep_alive],
+            "socket_options": [*HTTPConnection.default_socket_options, *keep_alive],
             **_trust(fingerprint),
         }
         self._pools = _pools_for(urlsplit(url).hostname or "", options)
