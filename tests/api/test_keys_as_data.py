@@ -30,7 +30,9 @@ def both(tmp_path_factory, cluster):
     }
     labels = {"time": pd.date_range("2019-12-11", periods=40), "lon": np.arange(9) * 40.0}
     archive = xr.Dataset(variables, labels | {"lat": [-80.0, -50, -5, 0, 10, 45, 85]})
-    both = Both(tmp_path_factory.mktemp("keys"), cluster, ds=archive)
+    zoned = archive[["wet", "zone"]].set_coords("zone")
+    both = Both(tmp_path_factory.mktemp("keys"), cluster, ds=archive, zoned=zoned)
+    both.run("stored = zoned.wet")
     for names in (both.eager, both.lazy):
         names |= {"Bins": BinGrouper, "Unique": UniqueGrouper, "known": archive, "pd": pd}
     return both
@@ -80,6 +82,14 @@ def assert_identical(both, code):
         "ds[['x', 'wet', 'phase']].groupby('phase').mean()",
         "ds[['x', 'wet', 'zone']].groupby_bins('wet', [0, 40, 80]).mean()",
         "ds[['x', 'phase', 'zone']].groupby('zone').max()",
+        *(
+            f"ds.x.where(ds.wet > 9).groupby_bins(ds.wet, [0, 9, 80, 99]).{call}"
+            for call in ("count()", "sum()", "sum(skipna=False)", "sum(min_count=0)")
+        ),
+        "(ds.x > 280).groupby_bins(ds.wet, [0, 80, 99]).sum()",
+        "ds.x.groupby_bins(ds.wet, [0, 40, 80]).count().cumsum()",
+        "~(ds.x > 270).groupby(ds.phase).all()",
+        "ds.x.groupby(ds.phase) - ds.x.groupby(ds.phase).mean()",
     ],
 )
 def test_groups_of_a_lazy_key_are_xarrays(both, code):
@@ -105,11 +115,13 @@ def test_groups_of_a_large_key_are_xarrays(both, all_is_large, code):
     assert_identical(both, code)
 
 
-def test_each_cell_has_a_histogram_in_which_a_count_of_0_is_nan(both):
+def test_each_cell_has_a_histogram_in_which_a_bin_without_elements_is_nan(both):
     code = "ds.x.groupby_bins(ds.wet, np.arange(0, 81, 4)).count('time')"
     ds, edges = both.eager["ds"], xr.DataArray(np.arange(0, 80, 4), dims="wet_bins")
-    counts = ds.x.where((ds.wet > edges) & (ds.wet <= edges + 4)).count("time")
-    np.testing.assert_array_equal(both.ours(code), counts.where(counts > 0))
+    is_inside = (ds.wet > edges) & (ds.wet <= edges + 4)
+    counts = ds.x.where(is_inside).count("time").where(is_inside.any("time"))
+    assert (counts == 0).any()
+    np.testing.assert_array_equal(both.ours(code), counts)
 
 
 def test_labels_keep_their_order_and_one_that_never_occurs_is_nan(both):
@@ -119,7 +131,6 @@ def test_labels_keep_their_order_and_one_that_never_occurs_is_nan(both):
 
 
 def test_sums_are_exact(both):
-
     ds, ours = both.eager["ds"], both.ours("ds.wild.groupby(ds.wet).sum()")
     exact = [math.fsum(ds.wild.values[ds.wet.values == label]) for label in ours.wet.values]
     assert ours.values.tolist() == exact
@@ -179,6 +190,27 @@ def test_a_large_or_lazy_coordinate_follows_its_array(both, all_is_large, zone, 
     assert_identical(both, step)
 
 
+@pytest.mark.parametrize(
+    "code",
+    [
+        "stored + ds.x.assign_coords(zone=ds.zone + 1)",
+        "ds.x.assign_coords(zone=known.zone + 1) + stored",
+        "ds.x.assign_coords(zone=known.zone) + stored",
+        "ds.x.assign_coords(zone=known.zone) + known.x.assign_coords(zone=known.zone + 1)",
+        "ds.x.assign_coords(z=ds.zone) + ds.wet.assign_coords(z=ds.zone)",
+        "ds.x.assign_coords(zone=known.zone + 1).weighted(stored.fillna(0)).mean('time')",
+        "stored.groupby('time.month') - ds.x.assign_coords(zone=known.zone + 1)"
+        ".groupby('time.month').max()",
+        "(x := ds.x.assign_coords(z=known.phase * 0)).isel(time=0) - x",
+        "ds[['x']].assign_coords(z=ds.zone).assign(wet=ds.wet).wet",
+        "ds.x.assign_coords(a=('lon', np.arange(9) % 3), b=('lon', np.arange(9) // 3))"
+        ".set_index(lon=['a', 'b']).unstack()",
+    ],
+)
+def test_a_large_or_lazy_coordinate_meets_others(both, all_is_large, code):
+    assert_identical(both, code)
+
+
 def test_each_group_of_a_tree_has_its_own_lazy_coordinate(both):
     ds = both.lazy["ds"]
     x = ds.x.max("time").assign_coords(z=ds.zone)
@@ -232,7 +264,8 @@ def test_a_large_coordinate_is_sent_only_if_it_is_stored(both, all_is_large, clu
         ("ds.x.groupby(ds.zone[::-1]).mean().compute()", "lat"),
         ("ds.x.groupby(ds.zone).mean('time')", "include one of"),
         ("ds.x.groupby(ds.zone).median('lat')", "all of the key's dimensions"),
-        ("ds.x.groupby(ds.phase) - 1", "can only be reduced"),
+        ("ds.x.groupby(ds.zone) - 1", "can only be reduced"),
+        ("ds.x.groupby_bins(ds.wet, [0, 9]).agg(['sum', 'max'])", "one reduction at a time"),
     ],
 )
 def test_what_has_no_answer_is_refused(both, code, reason):

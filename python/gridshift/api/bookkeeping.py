@@ -16,9 +16,9 @@ from typing import Any, Protocol, Self, TypeVar, cast
 
 import xarray as xr
 
-from gridshift.api import cell_bounds
+from gridshift.api import carried, cell_bounds
 from gridshift.api.attributes import attribute_edit
-from gridshift.api.operands import literal
+from gridshift.api.operands import holding, literal
 from gridshift.api.selections import Selections
 from gridshift.api.stand_in import Difference, data_variables, difference
 from gridshift.api.variable import Variable
@@ -201,6 +201,10 @@ class Bookkeeping(Selections):
                     own = own.relabel({"index": {"dim": dim, "levels": levels}})
                     return replace(own, node=replace(own.node, has_sorted_levels=True))
 
+                # The planner makes the index, and must know its levels however large they are.
+                unknown = carried.of_all(result._variables.values()).keys() & levels
+                holders = {name: holding(name, result.coords.variables[name]) for name in unknown}
+                result = result._with_holders(holders)
                 result = result._without_coordinates([dim])._along_each(dim, indexed)
         return result
 

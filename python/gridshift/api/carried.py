@@ -7,6 +7,8 @@ the later nodes here. It is sent, or computed, only if it reaches a result or is
 from __future__ import annotations
 
 import functools
+import hashlib
+import json
 from collections.abc import Callable, Collection, Iterator, Mapping
 from dataclasses import dataclass, field, replace
 from typing import Any
@@ -17,7 +19,7 @@ import xarray as xr
 from xarray.core import indexing
 
 from gridshift.api import operands
-from gridshift.api.logical_plan import NOTE, Node
+from gridshift.api.logical_plan import NOTE, Node, operators
 from gridshift.api.take import Take, positions_of
 from gridshift.api.variable import DUMMY_DIM, Aggregate, Variable, in_one_source
 from gridshift.errors import RequestRefused
@@ -41,12 +43,17 @@ class Carried:
     lost_in: str | None = None
     """The operator that has moved its elements in a way that is not followed here."""
     history: tuple[Any, ...] = field(default_factory=lambda: (object(),))
-    """Equal for two coordinates that have had the same steps since they were assigned."""
+    """Equal for two coordinates of one origin that have had the same steps since."""
 
     @property
     def in_memory(self) -> np.ndarray | None:
         """Its values, unless they must be computed."""
         return self.origin if isinstance(self.origin, np.ndarray) and not self.steps else None
+
+    def equals(self, other: xr.Variable) -> bool:
+        """Whether it is in memory, and has the values of `other` once both are broadcast."""
+        ours: Any = None if self.in_memory is None else xr.Variable(self.dims, self.in_memory)
+        return ours is not None and bool(ours.broadcast_equals(other))
 
     @functools.cached_property
     def _first(self) -> Variable:
@@ -92,7 +99,9 @@ def of_values(coordinate: Any) -> Carried:
 def of_lazy(variable: Variable, like: xr.DataArray) -> Carried:
     """The coordinate that has the values of `variable`, whose template is `like`."""
     bare = variable.without_coordinates([str(name) for name in like.coords])
-    return Carried(variable.dims, like.dtype, like.attrs, bare, variable.dims)
+    plan = json.dumps([bare.source, operators([bare.node], with_attachments=False)])
+    history = (hashlib.sha256(plan.encode()).digest(),)
+    return Carried(variable.dims, like.dtype, like.attrs, bare, variable.dims, history=history)
 
 
 def carrying(variable: Variable, name: str, coordinate: Carried) -> Variable:
@@ -159,6 +168,7 @@ def _passed_on(node: Node) -> dict[str, Carried]:
         first, *others = (own[name] for own in each if name in own)
         if {*first.dims} & {*node.fields.get("by_position", ())}:
             others = []
+        first, *others = sorted([first, *others], key=lambda own: -len(own.dims))
         # As in xarray, a coordinate goes if the operands disagree about it.
         if all(_are_equal(first, other) for other in others) and (moved := _through(node, first)):
             passed[name] = moved
@@ -168,8 +178,7 @@ def _passed_on(node: Node) -> dict[str, Carried]:
 def _are_equal(ours: Carried, theirs: Carried) -> bool:
     if ours.history == theirs.history:
         return True
-    a, b = ours.in_memory, theirs.in_memory
-    return a is not None and b is not None and np.array_equal(a, b, equal_nan=True)
+    return theirs.in_memory is not None and ours.equals(xr.Variable(theirs.dims, theirs.in_memory))
 
 
 def _through(node: Node, coordinate: Carried) -> Carried | None:

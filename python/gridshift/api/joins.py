@@ -6,6 +6,7 @@ plan only when a further step needs that.
 
 from __future__ import annotations
 
+import collections
 import contextlib
 import json
 from collections.abc import Mapping, Sequence
@@ -14,7 +15,7 @@ from typing import Any
 
 import xarray as xr
 
-from gridshift.api import label_notes
+from gridshift.api import carried, label_notes
 from gridshift.api.computation import Computation
 from gridshift.api.logical_plan import with_all_inputs
 from gridshift.api.shorthands import ArrayShorthands
@@ -141,6 +142,7 @@ def with_shared_coordinates(
         for donor, coordinates in listed.items():
             given = sorted(lacking.intersection(coordinates))
             shared[name] = shared[name].with_coordinates(given, of=variables[donor])
+            shared[name] = carried.sharing(shared[name], of=variables[donor])
             lacking.difference_update(given)
         notes = label_notes.notes_for(described.template[name].coords.variables)
         if notes != label_notes.notes_for(described.parts[name].coords.variables):
@@ -164,6 +166,36 @@ def conflicting_coordinates(operands: Sequence[Computation]) -> set[str]:
                 if name not in dims and not first.setdefault(name, labels).broadcast_equals(labels):
                     conflicting.add(name)
     return conflicting
+
+
+def without_carried_conflicts(operands: Sequence[Any]) -> list[Any]:
+    """The aligned `operands`, without each coordinate that one carries and another contradicts.
+
+    The planner cannot see that conflict. A lazy coordinate is not computed to be compared.
+    """
+    each = {
+        at: carried.of_all(operand._written.values()) if isinstance(operand, Computation) else {}
+        for at, operand in enumerate(operands)
+        if isinstance(operand, Computation | xr.DataArray | xr.Dataset)
+    }
+    operands = list(operands)
+    for name, (_, ours) in collections.ChainMap(*each.values()).items():
+        # `carried` itself compares the coordinates of two operands that both carry one.
+        planned = [at for at in each if name not in each[at] and _has_auxiliary(operands[at], name)]
+        agree = all(ours.equals(operands[at].coords[name].variable) for at in planned)
+        for at in planned if agree else each:
+            is_lazy = isinstance(operands[at], Computation)
+            operands[at] = (
+                operands[at]._without_coordinates([name])
+                if is_lazy
+                else operands[at].drop_vars(name, errors="ignore")
+            )
+    return operands
+
+
+def _has_auxiliary(operand: Any, name: str) -> bool:
+    can_be_asked = not isinstance(operand, Computation) or operand._source
+    return bool(can_be_asked and name not in operand.dims and name in operand.coords)
 
 
 def without_lost_coordinates(operand: Any, operands: Sequence[Any]) -> Any:

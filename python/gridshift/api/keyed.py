@@ -91,20 +91,21 @@ class Keyed(Grouped, Elementwise):
 
     def _apply(self, function: str, operands: Sequence[Any], *args: Any, **kwargs: Any) -> Any:
         key, *others = self._keys
-        if others or key.is_lazy or key.is_binned or (key.numbers < 0).any():
+        if others or key.is_binned or ((key := key.fetched()).numbers < 0).any():
             raise RequestRefused(
                 "these groups can only be reduced\n"
-                "  Otherwise group by one key that is in memory, and has a label for each element."
+                "  Otherwise group by one key, without bins, that has a label for each element."
             )
+        self._array._check_has_labels_of(key.numbers)
         array = self._array._pinned(self._dims)
-        operands = [array if own is self else self._looked_up(own) for own in operands]
+        operands = [array if own is self else self._looked_up(own, key) for own in operands]
         return array._apply(function, operands, *args, **kwargs)
 
-    def _looked_up(self, operand: Any) -> Any:
+    def _looked_up(self, operand: Any, key: Key) -> Any:
         """The value of `operand` for the group of each element. A sparse matrix picks it."""
         from gridshift.api.dataset import Lazy, as_lazy
 
-        (key,), table = self._keys, as_lazy(operand)
+        table = as_lazy(operand)
         if not isinstance(table, Lazy):
             return table
         table = table._each(lambda own: replace(own, source=own.source or self._array._source))
@@ -233,7 +234,11 @@ class Keyed(Grouped, Elementwise):
         if numbers is None:
             numbers = self._computed_numbers()
         in_dataset = array._in_xarray is xr.Dataset
-        if how.functions[1:] and (how.min_count == "all" or not array._all_have(self._dims)):
+        is_full = has_elements is not None and bool(has_elements.all())
+        # Labels that were found in a lazy key all occur in it.
+        keeps_types = is_full or (is_whole and not self._keys[1:] and self._keys[0].was_searched)
+        needs_mask = how.min_count == "all" or ("sum" in how.names and not is_full)
+        if how.functions[1:] and (needs_mask or not array._all_have(self._dims)):
             raise RequestRefused("these groups take one reduction at a time\n  Merge the results.")
 
         def reduce(variable: Variable) -> Variable:
@@ -241,9 +246,10 @@ class Keyed(Grouped, Elementwise):
                 reduced = static_variables.along_own_dims(variable, how, array._template)
                 reduced = reduced.expanded(name, size)
             else:
-                reduced = _by_numbers(variable, numbers, how, (name, size))
-                reduced = _as_in_xarray(reduced, variable, how, has_elements)
-            if has_elements is not None and not has_elements.all() and not how.functions[1:]:
+                by_numbers = _nan_if_empty if has_elements is None else _by_numbers
+                reduced = by_numbers(variable, numbers, how, (name, size))
+                reduced = _in_xarrays_type(reduced, variable, how) if keeps_types else reduced
+            if has_elements is not None and not is_full and not how.functions[1:]:
                 reduced = _masked(reduced, list_of(has_elements, (name,)))
             # A DataArray has the groups of a key along one dimension in that one's place.
             is_in_place = not in_dataset and not self._dims[1:]
@@ -303,28 +309,55 @@ def _by_numbers(
     left = (name, *(dim for dim in dims if dim not in how.over))
     statistics = how.names if how.names[1:] else ()
     reduced = replace(values, node=node, dims=left, is_boolean=False, statistics=statistics)
-    if not skips_nothing:
+    return _without_spoiled(reduced, variable, numbers, how, groups) if skips_nothing else reduced
+
+
+def _nan_if_empty(
+    variable: Variable, numbers: Variable, how: Aggregate, groups: tuple[str, int]
+) -> Variable:
+    """Like `_by_numbers`, but the count and the sum of a group without elements are NaN.
+
+    Those of a group whose elements are all missing stay 0. To tell the two apart in one pass, a
+    missing element is summed as 0, and a sum needs one term (journal 4650).
+    """
+    reduced = _by_numbers(variable, numbers, how, groups)
+    is_missing = call("isnan", [variable])
+    if how.names == ("count",):
+        terms = call("float32", [call("invert", [is_missing])])
+    elif how.names != ("sum",) or how.min_count not in (None, 0, "all"):
         return reduced
+    elif how.min_count == "all":  # A missing element must still spoil its sum.
+        terms = variable
+    else:
+        terms = call("where", [is_missing, 0, variable])
+    sums = _by_numbers(terms, numbers, Aggregate([{"name": "sum"}], how.over, min_count=1), groups)
+    if terms is variable:
+        sums = _without_spoiled(sums, variable, numbers, how, groups)
+    return sums.with_quantity(reduced)
+
+
+def _without_spoiled(
+    reduced: Variable,
+    variable: Variable,
+    numbers: Variable,
+    how: Aggregate,
+    groups: tuple[str, int],
+) -> Variable:
+    """The `reduced` groups of `variable`, with NaN for those that have a missing element."""
     gaps = Aggregate([{"name": "sum"}], how.over)
     missing = _by_numbers(call("isnan", [variable]), numbers, gaps, groups)
     return _masked(reduced, call("equal", [missing, 0]))
 
 
-def _as_in_xarray(
-    reduced: Variable, variable: Variable, how: Aggregate, has_elements: np.ndarray | None
-) -> Variable:
-    """The `reduced` groups of `variable`, which the engine gives as floats, in xarray's type.
-
-    Unless it is known which groups have elements, a count of 0 is NaN, as it is with Dask.
-    """
-    if how.names == ("count",) and has_elements is None:
-        return _masked(reduced, call("greater", [reduced, 0]))
-    if not variable.is_boolean or how.min_count or how.functions[1:]:
-        return reduced
-    if how.names == ("sum",):
+def _in_xarrays_type(reduced: Variable, variable: Variable, how: Aggregate) -> Variable:
+    """The `reduced` groups of `variable`, none of which is empty, as counts or booleans."""
+    is_of_booleans = variable.is_boolean and not how.min_count
+    if how.names == ("count",) or (is_of_booleans and how.names == ("sum",)):
         return call("int64", [reduced]).with_quantity(reduced)
-    if how.names in (("min",), ("max",)) and has_elements is not None and has_elements.all():
-        return replace(call("bool", [reduced]).with_quantity(reduced), is_boolean=True)
+    if is_of_booleans and how.names in (("min",), ("max",)):
+        # The step through integers fails the job if a group has become empty since it was planned.
+        flags = call("bool", [call("int64", [reduced])])
+        return replace(flags.with_quantity(reduced), is_boolean=True)
     return reduced
 
 

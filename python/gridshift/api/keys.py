@@ -35,6 +35,8 @@ class Key:
     numbers: Any
     """An xarray or a lazy DataArray. An element without a group has -1, or if lazy NaN."""
     is_binned: bool = False
+    was_searched: bool = False
+    """Whether it is lazy, and has been read to find its labels."""
 
     @property
     def is_lazy(self) -> bool:
@@ -44,12 +46,7 @@ class Key:
         """The same key with its numbers in memory."""
         if not self.is_lazy:
             return self
-        if self.numbers.size > _MAX_FETCHED_ELEMENTS:
-            raise RequestRefused(
-                f"the key of {self.name} has {self.numbers.size} elements, too many to list\n"
-                "  Such groups take count, sum, mean, min, max, std and var."
-            )
-        return replace(self, numbers=self.numbers.compute().fillna(-1).astype(int))
+        return replace(self, numbers=_fetched(self.numbers, self.name).fillna(-1).astype(int))
 
     def labelling(self, variable: Variable) -> Variable:
         """`variable`, with the labels along its dimension `name`."""
@@ -75,19 +72,32 @@ def key_of(values: Any, grouper: Any) -> Key:
         )
     is_binned = isinstance(grouper, xr.groupers.BinGrouper)
     name = f"{values.name}_bins" if is_binned else str(values.name)
+    if not isinstance(values, xr.DataArray) and corner_of(values._operand("")).dtype.kind in "mMO":
+        values = _fetched(values, name)  # The engine finds no bins among dates.
     try:
         if isinstance(values, xr.DataArray):
             return replace(_in_memory(name, values, grouper), is_binned=is_binned)
         if is_binned:
-            return _lazy(name, values, *_bins(values, grouper))
+            return replace(_lazy(name, values, *_bins(values, grouper)), is_binned=True)
         labels = pd.Index(_distinct(values) if grouper.labels is None else grouper.labels)
         if labels.dtype.kind not in "biuf":
             raise ValueError("the labels of a lazy key must be numbers")
-        return _lazy(name, values, labels, np.asarray([labels, labels], float).T)
+        key = _lazy(name, values, labels, np.asarray([labels, labels], float).T)
+        return replace(key, was_searched=grouper.labels is None)
     except RequestRefused:
         raise
     except (AttributeError, TypeError, ValueError) as error:
         raise RequestRefused(f"cannot group by {values.name}: {error}") from error
+
+
+def _fetched(values: Any, name: str) -> xr.DataArray:
+    """The lazy `values` of the key `name`, computed."""
+    if values.size > _MAX_FETCHED_ELEMENTS:
+        raise RequestRefused(
+            f"the key of {name} has {values.size} elements, too many to list\n"
+            "  Such a key must hold numbers, and takes count, sum, mean, min, max, std and var."
+        )
+    return values.compute()  # type: ignore[no-any-return]
 
 
 def _in_memory(name: str, values: xr.DataArray, grouper: Any) -> Key:

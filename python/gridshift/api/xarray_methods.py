@@ -131,7 +131,7 @@ class _Call:
         self._labels = {
             name: own
             for name, own in every
-            if own.ndim and {*own.dims} <= self._along and not _is_stacked(self._whole, name)
+            if own.ndim and {*own.dims} <= self._along and _can_be_sent(self._whole, name)
         }
 
     def _dimensions(self, operands: Sequence[xr.DataArray | xr.Variable]) -> set[Hashable]:
@@ -244,5 +244,7 @@ def _xarray_objects_in(value: Any) -> list[xr.DataArray | xr.Variable]:
     return [found for item in items for found in _xarray_objects_in(item)]
 
 
-def _is_stacked(holder: xr.DataArray | xr.Dataset, name: Hashable) -> bool:
-    return name in holder.dims and name in holder.indexes and holder.indexes[name].nlevels > 1
+def _can_be_sent(holder: xr.DataArray | xr.Dataset, name: Hashable) -> bool:
+    """False for the labels that only pandas has: those of a stacked dimension, and of bins."""
+    index = holder.indexes.get(name) if name in holder.dims else None
+    return index is None or not (index.nlevels > 1 or index.dtype.name.startswith("interval"))
