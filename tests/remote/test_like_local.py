@@ -204,6 +204,30 @@ def test_a_job_is_cancelled(ada, dest):
         job.result()
 
 
+@pytest.mark.parametrize("is_cut_off", [False, True])
+def test_ctrl_c_before_the_answer_withdraws_the_job_or_says_that_it_could_not(
+    institute, dest, monkeypatch, is_cut_off
+):
+    ada, errors = institute.connect(), [gs.ConnectionFailed("cut off")] * is_cut_off
+    errors.append(KeyboardInterrupt())
+
+    def call(method, *arguments, call=ada.remote.connection.call, **options):
+        answer = call(method, *arguments, **options)
+        if method == "PUT" and errors:
+            raise errors.pop()
+        return answer
+
+    monkeypatch.setattr(ada.remote.connection, "call", call)
+    with pytest.raises(KeyboardInterrupt) as interrupt:
+        ada.source("synth://?years=1700..2200&grid=225x450").t2m.mean("time").submit(dest)
+    (job,) = (ada.job(status.id) for status in ada.jobs() if status.dest == dest)
+    assert hasattr(interrupt.value, "__notes__") == is_cut_off
+    if is_cut_off:
+        job.cancel()
+    with pytest.raises(gs.JobCancelled):
+        job.wait()
+
+
 def test_a_small_question_takes_few_round_trips_and_leaves_nothing(institute):
     with Link(institute.port) as link:
         ada = institute.connect(url=link.url)

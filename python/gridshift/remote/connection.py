@@ -68,7 +68,7 @@ class Rejected(Exception):
     """The cluster has answered with an error."""
 
     def __init__(self, status: int, report: Report, retry_after: str) -> None:
-        self.status = status
+        self.status, self.may_pass = status, status in _PASSING
         self.retry_after_s = min(int(retry_after), _QUIET_S) if retry_after.isdecimal() else 0
         self.failure = Failure.from_report(report) or Failure("other", f"status {status}")
         self._kind = RequestRefused if report.get("state") == "refused" else GridshiftError
@@ -176,7 +176,7 @@ class Connection:
             try:
                 return attempt()
             except Rejected as rejected:
-                if rejected.status not in _PASSING or spent_s >= patience_s:
+                if not rejected.may_pass or spent_s >= patience_s:
                     raise
                 reason, pause_s = rejected.failure.message, max(pause_s, rejected.retry_after_s)
             except CUTS as error:

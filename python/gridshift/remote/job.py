@@ -46,11 +46,16 @@ def submitted(
             except Rejected as rejected:
                 if rejected.status != _OVERTAKEN or not left:
                     raise
-            except KeyboardInterrupt:
+            except KeyboardInterrupt as interrupt:
                 # The request may have arrived. Only its answer says which job it has joined.
-                with contextlib.suppress(Rejected, GridshiftError):
+                try:
                     recorded = submit(submission, 0, _PATIENCE_AFTER_INTERRUPT_S)
                     RemoteJob(remote, recorded, open_result)._withdraw()
+                except (Rejected, GridshiftError) as error:
+                    if not isinstance(error, Rejected) or error.may_pass:
+                        interrupt.add_note(
+                            "  The job may be running. The connection's jobs() tells."
+                        )
                 raise
     raise AssertionError("the last submission raises")
 
