@@ -27,8 +27,9 @@ def ask(institute: gs.RemoteClient, archive: Path):
     return t2m.resample(time="YS").quantile(0.9).compute()
 
 
-def cached_question(site: Institute, repeats: int):
-    expected = ask(site.connect(), site.era)
+def cached_question(site: Institute, repeats: int) -> float:
+    """The median time from connecting to the values."""
+    expected, times_s = ask(site.connect(), site.era), []
     for _ in range(repeats):
         with Link(site.port, ROUND_TRIP_S) as link:
             began = time.perf_counter()
@@ -37,6 +38,8 @@ def cached_question(site: Institute, repeats: int):
             time.sleep(0.5)  # The client deletes the temporary result meanwhile.
         assert answer.identical(expected)
         print(f"from connect to the values: {wall_s:.2f} s, {round_trips} round trips")
+        times_s.append(wall_s)
+    return statistics.median(times_s)
 
 
 def be_clients(url, fingerprint, tokens, archive, pause_s, ready, stop, waits):
@@ -82,26 +85,30 @@ def clients(site: Institute, tokens: list[str], pause_s: float):
     assert not any(process.exitcode for process in processes)
 
 
-def beside_clients(site: Institute, options):
+def beside_clients(site: Institute, options) -> float:
+    """The job's median time beside the clients, over that alone."""
+    alone_s, beside_s = [], []
     users = (f"user{number}" for number in range(options.clients))
     tokens = [gridshift("token", "create", site.folder, user)["token"] for user in users]
     source, numbers = f"synth://?years=2000..2001&grid={options.grid}", itertools.count()
 
-    def timed_job() -> str:
+    def timed_job(times_s: list[float]) -> str:
         before_s = sum(cpu_s(node.pid) for node in site.cluster.nodes)
         request = ("--by=year", "--reduce=quantile:0.9", "--no-reuse")
         job = site.cluster.run(source, site.home / f"job{next(numbers)}.zarr", *request)
         used_s = sum(cpu_s(node.pid) for node in site.cluster.nodes) - before_s
+        times_s.append(job["wall_s"])
         return f"{job['wall_s']:.2f} s, {used_s:.1f} CPU s on the nodes"
 
     for _ in range(options.repeats):
-        print("job alone:", timed_job())
+        print("job alone:", timed_job(alone_s))
         with clients(site, tokens, options.pause_s) as waits:
-            beside = timed_job()
+            beside = timed_job(beside_s)
         print(
             f"beside {options.clients} clients: {beside}; {len(waits)} questions, "
             f"median {statistics.median(waits):.2f} s, slowest {max(waits):.2f} s"
         )
+    return statistics.median(beside_s) / statistics.median(alone_s)
 
 
 def main():
@@ -116,8 +123,10 @@ def main():
     node_options = (f"--threads={options.threads}", "--memory=2GiB", "--cache=1GiB")
     with tempfile.TemporaryDirectory() as work, Cluster(Path(work)) as cluster:
         site = Institute(cluster, Path(work), options.nodes, *node_options, "--settle-time=0s")
-        cached_question(site, options.repeats)
-        beside_clients(site, options)
+        question_s, ratio = cached_question(site, options.repeats), beside_clients(site, options)
+    print(
+        f"medians: a cached question takes {question_s:.2f} s, and the job {ratio:.3f} times as long"
+    )
 
 
 if __name__ == "__main__":
