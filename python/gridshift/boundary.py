@@ -39,6 +39,14 @@ def warn(message: str) -> None:
     warnings.warn(message, stacklevel=level)
 
 
+def library_callers() -> Iterator[tuple[str, str]]:
+    """The package and the name of each function between the caller's and the user's."""
+    frame = sys._getframe(1).f_back
+    while frame and _package_of(frame) in _BELOW:
+        yield _package_of(frame), frame.f_code.co_name
+        frame = frame.f_back
+
+
 def entry(function: FunctionT) -> FunctionT:
     """`function`, as users call it. Gridshift's own calls get its exceptions as they are."""
 

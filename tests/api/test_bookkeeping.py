@@ -241,8 +241,6 @@ def test_a_call_gives_xarrays_values(store, code):
 @pytest.mark.parametrize(
     ("code", "message"),
     [
-        ("ds.t[0] = 1", "in place"),
-        ("ds.t.loc[{'lat': 10}] = 1", "in place"),
         ("ds[{'lat': 0}] = 1", "in place"),
         ("ds.t = ds.u", r"x\['t'\] ="),
         ("ds.attrs['a'] = [1]; ds.attrs['a'].append(2)", "in place"),
@@ -250,7 +248,7 @@ def test_a_call_gives_xarrays_values(store, code):
         ("ds.coords['band'] = [1, 2]", "must lie along"),
         ("ds.reset_index('lon')", "always its index"),
         ("ds.set_index(lon='nothing')", "nothing"),
-        ("ds.t.copy(data=1)", "other values"),
+        ("ds.t.copy(data=1)", "cannot copy"),
         ("ds.t.dropna('time')", "selects nothing"),
         ("ds.u.stack(z=[...], create_index=False).groupby('z').map(abs)", "gridshift.apply"),
         ("ds.u.mean(axis=3)", "axis"),

@@ -158,12 +158,10 @@ def test_reductions_are_computed_in_float64(compare, code):
     [
         ("bool(ds.a > 0)", "neither true nor false"),
         ("ds.a.argsort()", "argsort is not supported"),
-        ("ds.a.rolling(time=3).reduce(np.max)", "reduce is not supported"),
         ("ds.a.rolling(time=0)", "positive integer"),
         ("ds.a.rolling(time=3, min_periods=0)", "positive integer"),
         ("np.add.reduce(ds.a)", "cannot apply add.reduce"),
-        ("np.ldexp(ds.a, 2)", "cannot apply ldexp"),
-        ("np.where(ds.a, 1, 0)", "has no values yet"),
+        ("xr.where(ds.a, 1, 0)", "has no values yet"),
         ("ds.a + np.arange(5)", "cannot compute with a ndarray"),
         ("ds.a + xr.DataArray([1, 2], dims='lat')", "does not match"),
         ("ds.a + 2**60", "float64 may round"),

@@ -9,7 +9,7 @@ from __future__ import annotations
 import copy
 import functools
 from collections.abc import Callable, Hashable, Mapping
-from typing import Any, Self, cast
+from typing import Any, Self, cast, overload
 
 import xarray as xr
 
@@ -67,14 +67,17 @@ class Assignment(Relabelling):
     def __delitem__(self, name: str) -> None:
         self._become(self.drop_vars(name))  # type: ignore[attr-defined]
 
-    def copy(self, deep: bool = True, data: Any = None) -> Self:
-        """An object whose changes in place do not reach this one. No value is copied."""
+    @overload
+    def copy(self, deep: bool = True, data: None = None) -> Self: ...
+    @overload
+    def copy(self, deep: bool = True, *, data: Any) -> Any: ...
+    def copy(self, deep: bool = True, data: Any = None) -> Any:
+        """An object whose changes in place do not reach this one. With `data` it is xarray's."""
         if data is not None:
-            raise RequestRefused(
-                "a lazy array cannot be given other values\n"
-                "  Make an xarray object of them, with this array's coords and dims."
-            )
-        return copy.copy(self)
+            return self._expected("copy", lambda x: x.copy(data=data))
+        copied = copy.copy(self)
+        copied._is_copy = True
+        return copied
 
     def __deepcopy__(self, _: Any) -> Self:
         """Nodes never change, and two calls of a function stay one only if they are shared."""

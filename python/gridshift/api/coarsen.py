@@ -13,6 +13,7 @@ from gridshift.api import cell_bounds
 from gridshift.api.computation import Computation
 from gridshift.api.expressions import call
 from gridshift.api.grouping import Groupable
+from gridshift.api.missing_files import check_has_no_gap
 from gridshift.api.reductions import Dims, Reductions
 from gridshift.api.variable import Aggregate, Variable
 from gridshift.api.xarray_methods import InXarray
@@ -88,6 +89,7 @@ class Coarsen(Reductions):
                 array = array.isel({dim: slice(size - extra) if is_left else slice(extra, None)})
             elif extra and blocks["boundary"] == "pad":
                 array = array.pad({dim: (0, length - extra) if is_left else (length - extra, 0)})
+            check_has_no_gap(array, dim)
         lengths = {dim: blocks["length"] for dim, blocks in self._blocks.items()}
         return array._as_xarray_does(
             "construct", lambda x: x.coarsen(lengths).construct(window_dim, keep_attrs, **by_name)

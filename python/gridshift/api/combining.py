@@ -10,7 +10,7 @@ import xarray as xr
 
 from gridshift.api import cell_bounds
 from gridshift.api.alignment import align, for_arithmetic, templates_of, with_common_labels
-from gridshift.api.dropping import Dropping
+from gridshift.api.lazy_indexers import LazyIndexers
 from gridshift.api.operands import holding
 from gridshift.api.reindex import with_attributes_of
 from gridshift.api.units import UNITS, have_same_units, without
@@ -19,7 +19,7 @@ from gridshift.errors import RequestRefused
 from gridshift.udf.blocks import plain_attributes
 
 
-class Combining(Dropping):
+class Combining(LazyIndexers):
     """The methods that Datasets and DataArrays share."""
 
     def fillna(self, value: Any) -> Self:

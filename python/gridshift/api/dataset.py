@@ -7,15 +7,9 @@ import copy
 import functools
 from collections.abc import (
     Callable,
-    Container,
-    ItemsView,
-    Iterator,
-    KeysView,
     Mapping,
     Sequence,
 )
-from dataclasses import replace
-from types import MappingProxyType
 from typing import (
     Any,
     ClassVar,
@@ -29,7 +23,6 @@ import xarray as xr
 
 from gridshift.api import (
     carried,
-    expressions,
     joins,
     statistics,
     views,
@@ -43,7 +36,6 @@ from gridshift.api.grouping import GroupBy
 from gridshift.api.indexers import as_names
 from gridshift.api.interpolation import Interpolating
 from gridshift.api.left_operands import accept_lazy_operands
-from gridshift.api.logical_plan import with_all_inputs
 from gridshift.api.map_blocks import MapBlocks
 from gridshift.api.operands import LITERAL_NAME, literal, without_coordinates_of
 from gridshift.api.positions import Positions
@@ -53,6 +45,7 @@ from gridshift.api.regridding import Regridding
 from gridshift.api.rolling import AlongSeries
 from gridshift.api.shorthands import ArrayShorthands, Shorthands
 from gridshift.api.stacked_index import check_stacks_agree
+from gridshift.api.units import without
 from gridshift.api.updating import Updating, check_names
 from gridshift.api.values import ArrayValues, Values
 from gridshift.api.variable import Aggregate, Variable
@@ -203,78 +196,9 @@ class Lazy(Shorthands, AlongSeries, Positions, Values, Coarsenable, Interpolatin
         order: Sequence[int] | None = None,
         named: str = "first",
     ) -> Any:
-        operands = [
-            joins.without_lost_coordinates(operand, operands)._meeting(*operands)
-            if isinstance(operand, Lazy) and operand._source
-            else operand
-            for operand in operands
-        ]
-        operands = [
-            replace(operand, _array=joins.without_lost_coordinates(operand._array, operands))
-            if isinstance(operand, GroupBy)
-            else operand
-            for operand in operands
-        ]
-        are_datasets = [isinstance(operand, Dataset | xr.Dataset) for operand in operands]
-        if named == "common" and are_datasets == [False, True]:  # The Dataset's order holds.
-            operands = for_arithmetic(operands[::-1])[::-1]
-        elif function != "where":  # With three operands, xarray needs equal labels too.
-            operands = for_arithmetic(operands, "inner" if function == "mask" else None)
-        operands = joins.without_carried_conflicts(operands)
-        given = operands = [as_lazy(operand, beside=operands) for operand in operands]
-        if grouped := [operand for operand in operands if isinstance(operand, GroupBy)]:
-            operands = grouped[0]._ungrouped(operands, is_operator=named == "common")
-            operands = joins.without_carried_conflicts(operands)
-        if named == "common" and function in expressions.COMPARISONS:
-            # In xarray the operand to the right may do the comparing, and its dimensions then lead.
-            order = sorted((0, 1), key=lambda at: not isinstance(given[at], GroupBy))
-            order.sort(key=lambda at: not isinstance(operands[at], Dataset))
-        is_ufunc = named == "first" and function not in ("where", "mask")
-        datasets = [operand for operand in operands if isinstance(operand, Dataset)]
+        from gridshift.api.operating import of_elements
 
-        def of_variable(name: str) -> Variable:
-            each = [
-                operand._operand(name) if isinstance(operand, Lazy) else operand
-                for operand in operands
-            ]
-            result = expressions.call(function, each, order)
-            result = expressions.with_units_kept(result, function, each)
-            if not grouped:
-                return result
-            place = next(at for at, operand in enumerate(given) if operand is grouped[0])
-            # A ufunc is applied to each group, and only a DataArray is put in order again.
-            earlier = each[: place * bool(datasets)] if is_ufunc else None
-            return grouped[0]._in_xarrays_order(result, each[place], earlier)
-
-        if datasets:
-            shared = [
-                name for name in datasets[0] if all(name in other._written for other in datasets)
-            ]
-            of_variables = Dataset._of_unjoined if datasets[1:] else Dataset._of
-            # The engine sees no conflict in a variable that lacks a coordinate's dimensions.
-            lazy = [it for it in operands if isinstance(it, Lazy) and it._source]
-            may_miss = lazy[1:] and not all(it._all_have(it.dims) for it in datasets)
-            dropped = joins.conflicting_coordinates(lazy) if may_miss else ()
-            dataset = of_variables(
-                {name: of_variable(name).without_coordinates(dropped) for name in shared}
-            )
-            dataset._attributes = datasets[0]._attributes
-            dataset._unreadable = {
-                name: own
-                for name, own in dataset._made_of(*datasets)._unreadable.items()
-                if all(name in {*other._written, *other._unreadable} for other in datasets)
-            }
-            # An operand may give a variable a dimension without the Dataset's coordinates.
-            added = {dim for it in operands if isinstance(it, DataArray) for dim in it.dims}
-            dataset._shares_coordinates &= datasets[0]._all_have(added & set(datasets[0].dims))
-            return dataset
-        ordered = [operands[place] for place in order or range(len(operands))]
-        arrays = [operand for operand in ordered if isinstance(operand, DataArray)]
-        first = next((array for array in arrays if array._source or array.name), arrays[0])
-        result = DataArray._of({next(iter(first._variables)): of_variable("")})
-        names = {array.name for array in (arrays if named == "common" else arrays[:1])}
-        result._is_named = len(names) == 1 and None not in names
-        return result
+        return of_elements(function, operands, order, named)
 
 
 class DataArray(Lazy, ArrayShorthands, ArrayValues):
@@ -379,7 +303,7 @@ class Dataset(Lazy, Updating):
         if not lazy:
             raise RequestRefused("a job needs at least one variable that is a lazy DataArray")
         self._put_together({name: array._operand(name) for name, array in lazy.items()})
-        if others := _without(data_vars, lazy):
+        if others := without(lazy, data_vars):
             for name, own in others.items():  # As in xarray, these may bring labels along.
                 self._become(
                     self.merge(own.rename(name))
@@ -420,31 +344,8 @@ class Dataset(Lazy, Updating):
             )
         return self._shared[1][name]
 
-    def __iter__(self) -> Iterator[str]:
-        return iter(self._written)
-
-    def __contains__(self, name: object) -> bool:
-        """Whether there is a variable or a coordinate of that name."""
-        return name in self._written or name in self.coords or name in self._describe().companions
-
     def __dir__(self) -> list[str]:
         return [*super().__dir__(), *self._written]
-
-    def __len__(self) -> int:
-        return len(self._written)
-
-    def keys(self) -> KeysView[str]:
-        """The names of the variables."""
-        return self._written.keys()
-
-    def items(self) -> ItemsView[str, DataArray]:
-        """The variables with their names."""
-        return self.data_vars.items()
-
-    @property
-    def data_vars(self) -> Mapping[str, DataArray]:
-        """The lazy variables, by name."""
-        return MappingProxyType({name: self[name] for name in self})
 
     @overload
     def __getitem__(self, key: str) -> DataArray: ...
@@ -481,19 +382,6 @@ class Dataset(Lazy, Updating):
         part._attributes = self._attributes
         return self._share_with(part)
 
-    def _left_out(self) -> dict[str, str]:
-        """The variables of the sources that cannot be read, each with the reason."""
-        nodes = with_all_inputs(variable.node for variable in self._written.values())
-        sources = (node.opened for node in nodes if node.opened)
-        reasons = {name: reason for opened in sources for name, reason in opened.left_out.items()}
-        return reasons | {name: own.reason for name, own in self._unreadable.items()}
-
-    def _lacks(self, key: Any) -> RequestRefused:
-        for name, reason in _without(self._left_out(), self._written).items():
-            if name in as_names(key):
-                return RequestRefused(escape(f"{name} cannot be read: {reason}"))
-        return RequestRefused(f"there is no variable {key!r}; choose from {list(self)}")
-
     def fillna(self, value: Any) -> Self:
         """The elements, with `value` in place of NaN. A variable that `value` lacks is kept."""
         if isinstance(value, Dataset | xr.Dataset) and self.keys().isdisjoint(value):
@@ -520,36 +408,6 @@ class Dataset(Lazy, Updating):
         return DataArray._of({next(iter(self)): joined}).rename(name)
 
     to_array = to_dataarray
-
-    def drop_vars(self, names: Any, *, errors: Literal["raise", "ignore"] = "raise") -> Dataset:
-        """The Dataset without some of its variables and coordinates."""
-        names = as_names(names(self) if callable(names) else names)
-        left_out = _without(self._left_out(), self.coords) if {*names} - {*self} else {}
-        others = [name for name in names if name not in self._written and name not in left_out]
-        if errors == "raise" and (unknown := [name for name in others if name not in self]):
-            raise self._lacks(unknown)
-        kept = self[[name for name in self if name not in names]]._without_coordinates(others)
-        self._share_with(kept)
-        kept._unreadable, kept._is_whole = _without(self._unreadable, names), self._is_whole
-        return kept
-
-    def rename(self, name_dict: Mapping[str, str] | None = None, **by_name: str) -> Dataset:
-        """The Dataset with other names for some of its variables, dimensions and coordinates."""
-        names = {**(name_dict or {}), **by_name}
-        if labels := {old: new for old, new in names.items() if old not in self._written}:
-            self._expected("rename", lambda x: x.rename(names))
-        renamed = self._renamed(labels) if labels else copy.copy(self)
-        variables = {names.get(name, name): it for name, it in renamed._written.items()}
-        if len(variables) < len(self):
-            raise RequestRefused("two of the variables would have the same name")
-        check_names(variables)
-        is_joined = renamed._joined is renamed._written
-        renamed._written, renamed._joined = variables, variables if is_joined else None
-        return renamed
-
-
-def _without(by_name: Mapping[str, Any], names: Container[str]) -> dict[str, Any]:
-    return {name: own for name, own in by_name.items() if name not in names}
 
 
 @functools.lru_cache(maxsize=1)

@@ -12,12 +12,13 @@ import operator
 from collections.abc import Iterable, Mapping
 from typing import Any, Self
 
+import numpy as np
 import xarray as xr
 
 from gridshift.api.alignment import with_common_labels
 from gridshift.api.expressions import call
 from gridshift.api.indexers import as_names
-from gridshift.api.operands import list_of
+from gridshift.api.operands import literal
 from gridshift.api.stack import Stacking
 from gridshift.api.variable import Aggregate
 from gridshift.errors import RequestRefused
@@ -75,18 +76,22 @@ class Dropping(Stacking):
 
     def _where_true(self, masks: Mapping[str, Any]) -> Self:
         """The elements that a lazy mask of each of some dimensions keeps."""
-        templates = self._templates_by_name()
-        numbers = [name for name in templates if templates[name].dtype.kind in "biuf"]
-        if not numbers:
-            raise RequestRefused("labels are dropped only from numbers\n  Compute the dates first.")
         values = {dim: _without_auxiliary(mask).values for dim, mask in masks.items()}
         selected = self.isel(values)
         for dim, mask in masks.items():
-            now = _without_auxiliary(mask)._operand("")
-            checked = call("checked_same", [now, list_of(values[dim], (dim,))])
-            guard = checked.aggregate(Aggregate([{"name": "max"}], (dim,)))
-            selected = selected._guarded(dict.fromkeys(numbers, guard))
+            selected = selected._unless_changed(mask, values[dim])
         return selected
+
+    def _unless_changed(self, array: Any, values: np.ndarray) -> Self:
+        """The same object, whose job fails unless the lazy `array` still has these `values`."""
+        templates = self._templates_by_name()
+        numbers = [name for name in templates if templates[name].dtype.kind in "biuf"]
+        if not numbers:
+            raise RequestRefused("only numbers are selected by values\n  Compute the dates first.")
+        now = array.drop_vars([*array.coords]).astype(values.dtype)._operand("")
+        guard = call("checked_same", [now, literal(xr.DataArray(values, dims=array.dims))])
+        guard = guard.aggregate(Aggregate([{"name": "max"}], array.dims)) if array.ndim else guard
+        return self._guarded(dict.fromkeys(numbers, guard))
 
 
 def _without_auxiliary(array: Any) -> Any:

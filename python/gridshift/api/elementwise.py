@@ -5,7 +5,7 @@ from __future__ import annotations
 import copy
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
-from typing import Any, NoReturn, Self
+from typing import Any, Self
 
 import numpy as np
 
@@ -58,16 +58,22 @@ class Elementwise(ABC):
 
     def __array_ufunc__(self, ufunc: np.ufunc, method: str, *operands: Any, **keywords: Any) -> Any:
         function = _SYNONYMS.get(ufunc.__name__, ufunc.__name__)
-        if function not in FUNCTIONS or method != "__call__" or keywords:
+        if method != "__call__" or keywords or ufunc.signature:
             called = ufunc.__name__ + ("" if method == "__call__" else f".{method}")
-            known = sorted(name for name in FUNCTIONS if isinstance(vars(np).get(name), np.ufunc))
             raise RequestRefused(
                 f"cannot apply {called}{' with keywords' if keywords else ''}\n"
-                f"  These of NumPy's ufuncs can be called, without keywords: {', '.join(known)}."
+                "  Only a plain call works, element by element. Use a method, or gridshift.apply."
             )
-        return self._apply(function, operands)
+        if function in FUNCTIONS and (getattr(np, ufunc.__name__, None) is ufunc):
+            return self._apply(function, operands)
+        from gridshift.api.apply_ufunc import apply_ufunc
 
-    def __array__(self, *_: Any, **__: Any) -> NoReturn:
+        made = apply_ufunc(ufunc, *operands, output_core_dims=[()] * ufunc.nout, keep_attrs=False)
+        is_one_array = hasattr(type(made), "name")  # It has the first array's name, as in xarray.
+        names = (own.name for own in operands if hasattr(type(own), "name"))
+        return made.rename(next(names)) if is_one_array else made
+
+    def __array__(self, *_: Any, **__: Any) -> np.ndarray:
         raise RequestRefused(
             "a lazy array has no values yet\n"
             "  Use NumPy's ufuncs, and gridshift.where and so on in place of xarray's functions.\n"

@@ -108,6 +108,8 @@ def with_units_kept(result: Variable, function: str, operands: Sequence[Any]) ->
     values = {"where": operands[1:], "mask": operands[:1]}.get(function, operands)
     if function not in _KEEP_UNITS or sum(isinstance(own, Variable) for own in values) != 1:
         return result
+    if any(isinstance(own, xr.DataArray) and "units" in own.attrs for own in values):
+        return result  # A number with units of its own counts as another array.
     node, (like,) = result.node, result.node.value_inputs()
     if like.op == "map" and not (
         like.fields.get("keeps_quantity") or like.fields.get("attributes")

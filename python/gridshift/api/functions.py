@@ -15,6 +15,7 @@ from gridshift.api.expressions import call
 from gridshift.api.merge import as_dataset
 from gridshift.api.reductions import Dims
 from gridshift.api.request import Merge
+from gridshift.api.rolling import as_array
 from gridshift.api.statistics import reduce_pair
 from gridshift.api.units import QUANTITY, without
 from gridshift.api.variable import Aggregate, Variable
@@ -117,7 +118,7 @@ def _valid_in_both(name: str, a: DataArray, b: DataArray) -> tuple[DataArray, Da
 
 
 def _lazy_pair(name: str, a: Any, b: Any) -> tuple[DataArray, DataArray]:
-    a, b = for_arithmetic([a, b], join="inner")
+    a, b = for_arithmetic([as_array(a), as_array(b)], join="inner")
     a, b = (as_lazy(array, beside=[a, b]) for array in (a, b))
     if not (isinstance(a, DataArray) and isinstance(b, DataArray)):
         raise RequestRefused(f"{name} takes two DataArrays")

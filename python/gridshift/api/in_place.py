@@ -44,6 +44,8 @@ class InPlace(Computation):
     _in_xarray: ClassVar[type]
     _is_coordinate = False
     """Whether this is another object's lazy coordinate, which a change would not reach."""
+    _is_copy = False
+    """Whether this comes from `copy`, so that in xarray it would be no view of another array."""
 
     __iadd__, __isub__ = _in_place(operator.add), _in_place(operator.sub)
     __imul__, __itruediv__ = _in_place(operator.mul), _in_place(operator.truediv)
@@ -56,7 +58,7 @@ class InPlace(Computation):
         return {
             key: value
             for key, value in vars(self).items()
-            if key not in ("_holders", "_is_coordinate")
+            if key not in ("_holders", "_is_coordinate", "_is_copy")
         }
 
     def _with_equal_labels(self, other: Any) -> tuple[Any, ...]:
@@ -101,6 +103,7 @@ class InPlace(Computation):
         for name in self._written.keys() - other._written.keys():
             self._stop_sharing(name)
         state = other.__getstate__() | {"_holders": vars(self).get("_holders", {})}
+        state["_is_copy"] = self._is_copy
         vars(self).clear()
         vars(self).update(state)
 

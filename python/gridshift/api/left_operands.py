@@ -7,14 +7,15 @@ without its labels. So its operators are wrapped, and change only if the other o
 from __future__ import annotations
 
 import functools
+from collections.abc import Callable
 from typing import Any
 
 import xarray as xr
 
+from gridshift.api.computation import Computation
 from gridshift.api.dot import dot
 from gridshift.api.elementwise import OPERATORS, Elementwise
 from gridshift.api.rolling import Constructed
-from gridshift.errors import RequestRefused
 
 
 def _wrap(xarray_class: type, name: str, function: str) -> None:
@@ -37,14 +38,40 @@ def _wrap_where(xarray_class: Any) -> None:
         lazy = [own for own in (cond, other) if isinstance(own, Elementwise)]
         if not lazy:
             return original(self, cond, other, drop)
-        if drop:
-            raise RequestRefused("an xarray object drops no labels by a lazy one\n  Compute that.")
+        if drop or (isinstance(self, xr.DataArray) and self.dtype.kind not in "biuf"):
+            return original(self, _computed(cond), _computed(other), drop)
         if other is xr.core.dtypes.NA:
             return lazy[0]._apply("mask", [self, cond])
         cond, other = (given(self) if callable(given) else given for given in (cond, other))
         return lazy[0]._apply("where", [cond, self, other], order=[1, 0, 2])
 
     xarray_class.where = where
+
+
+def _computed(given: Any) -> Any:
+    """`given` with xarray's objects in place of lazy ones, also in a dict or a list."""
+    if isinstance(given, Computation):
+        return given.compute()
+    if type(given) is dict:
+        return {key: _computed(own) for key, own in given.items()}
+    if type(given) is list and given and isinstance(given[0], Computation):
+        return [*map(_computed, given)]
+    return given
+
+
+def _template(given: Any) -> Any:
+    return given._template() if isinstance(given, Computation) else given
+
+
+def _wrap_arguments(xarray_class: type, name: str, convert: Callable[[Any], Any]) -> None:
+    original = getattr(xarray_class, name)
+
+    @functools.wraps(original)
+    def method(self: Any, /, *args: Any, **kwargs: Any) -> Any:
+        converted = {key: convert(own) for key, own in kwargs.items()}
+        return original(self, *map(convert, args), **converted)
+
+    setattr(xarray_class, name, method)
 
 
 def _wrap_dot() -> None:
@@ -60,9 +87,16 @@ def _wrap_dot() -> None:
 
 
 def accept_lazy_operands() -> None:
-    """Makes xarray's operators and its method `where` give a lazy result of a lazy operand."""
+    """Makes xarray's operators, `where` and `dot` give a lazy result of a lazy operand.
+
+    Its selections compute a lazy indexer, and methods such as `broadcast_like` take the labels.
+    """
     for xarray_class in (xr.DataArray, xr.Dataset):
         _wrap_where(xarray_class)
+        for name in ("broadcast_like", "reindex_like", "interp_like"):
+            _wrap_arguments(xarray_class, name, _template)
+        for name in ("isel", "sel", "sortby"):
+            _wrap_arguments(xarray_class, name, _computed)
         for name, function in OPERATORS.items():
             _wrap(xarray_class, f"__{name}__", function)
     _wrap_dot()  # `@` calls it.

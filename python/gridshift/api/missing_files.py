@@ -8,7 +8,7 @@ from __future__ import annotations
 
 import itertools
 from collections.abc import Iterator
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 import xarray as xr
@@ -76,6 +76,14 @@ def guards(
         for name, own in array._variables.items()
         if dim in own.dims
     }
+
+
+def check_has_no_gap(array: Any, dim: str) -> None:
+    """Refuses `array` if files are missing along `dim`, whose dates are about to be lost."""
+    how = Aggregate([{"name": "count"}], (dim,))
+    counts = array._each(lambda own: own.aggregate(how) if dim in own.dims else own)
+    if refusal := refusal_for_times(lambda: counts):
+        raise refusal
 
 
 def _gaps(

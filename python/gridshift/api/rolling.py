@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import math
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any, Generic, Literal, Self, TypeVar, cast
 
@@ -12,10 +12,12 @@ import xarray as xr
 
 from gridshift.api import statistics
 from gridshift.api.computation import Computation, template_of
+from gridshift.api.elementwise import Elementwise
 from gridshift.api.expressions import call
 from gridshift.api.filling import Filling, positive_integer
 from gridshift.api.grouping import Windows
 from gridshift.api.indexers import as_names
+from gridshift.api.missing_files import check_has_no_gap
 from gridshift.api.reductions import Dims, is_false, missing_attribute
 from gridshift.api.variable import Aggregate, Variable
 from gridshift.api.xarray_methods import InXarray
@@ -23,6 +25,7 @@ from gridshift.errors import RequestRefused
 from gridshift.udf.methods import METHODS
 
 LazyT = TypeVar("LazyT")
+_WINDOW = "place in the window"
 _OF_QUANTITY = ("units", "standard_name", "units_metadata")
 
 
@@ -146,8 +149,16 @@ class Rolling(Generic[LazyT]):
             raise RequestRefused("a rolling quantile takes one level")
         return self._reduce("quantile", quantile=[float(q), method])
 
+    def reduce(self, func: Callable[..., Any], keep_attrs: Any = None, **kwargs: Any) -> LazyT:
+        """`func(windows, axis=..., **kwargs)` at the nodes. NaN stands for what a window lacks."""
+        if self._array._in_xarray is xr.Dataset:
+            raise RequestRefused("a function reduces the windows of one DataArray\n  Use map.")
+        windows = self.construct(_WINDOW)._as_array()
+        reduced = windows.reduce(func, _WINDOW, keep_attrs=keep_attrs, **kwargs)
+        return cast(LazyT, reduced.where(cast(Any, self.count()).notnull()))
+
     def construct(self, window_dim: str) -> Constructed:
-        """The windows along a new dimension, which `dot`, `groupby` or a reduction must follow."""
+        """The windows along a new dimension, which are not copied for `dot` or a reduction."""
         if not isinstance(window_dim, str) or window_dim in self._array.dims:
             raise RequestRefused("construct takes the name of a new dimension")
         if self._array._in_xarray is xr.Dataset and window_dim in self._array._written:
@@ -196,7 +207,7 @@ class Rolling(Generic[LazyT]):
 
 
 @dataclass(frozen=True, eq=False)
-class Constructed(Windows):
+class Constructed(Windows, Elementwise):
     """Windows along a dimension of their own. To reduce only that is to roll."""
 
     _rolling: Rolling[Any]
@@ -243,10 +254,42 @@ class Constructed(Windows):
 
     __matmul__ = dot
 
-    def __getattr__(self, name: str) -> Callable[..., Any]:  # type: ignore[override]
+    def __getattr__(self, name: str) -> Any:
+        if name.startswith("_"):
+            raise AttributeError(name)
         if name not in ("mean", "min", "max", "median", "std", "var"):
-            raise missing_attribute(self, name, xr.DataArray)
-        return lambda dim, skipna=None, **rest: getattr(self._along(dim, skipna), name)(**rest)
+            return getattr(self._as_array(), name)
+
+        def reduce(dim: Dims = None, skipna: bool | None = None, **rest: Any) -> Any:
+            if dim == self._window_dim and self._array._all_have([self._dim]):
+                return getattr(self._along(self._window_dim, skipna), name)(**rest)
+            return getattr(self._as_array(), name)(dim, skipna=skipna, **rest)
+
+        return reduce
+
+    def _as_array(self) -> Any:
+        """The windows as an ordinary array, which repeats each element for each of its windows."""
+        array, dim, (window,) = self._array, self._dim, self._rolling._windows.values()
+        check_has_no_gap(array, dim)
+        here = xr.DataArray(array._positions(dim), dims=dim)
+        steps = np.arange(window.length) - window.reach()["before"]
+        wanted = here + xr.DataArray(steps, dims=self._window_dim)
+        nearest = wanted.clip(0, here.size - 1)
+        along = [key for key, own in array.coords.items() if dim in own.dims]
+        taken = array.drop_vars(along).isel({dim: nearest})
+        taken = taken._filled(wanted == nearest, None, array._templates_by_name())
+
+        def labelled(name: str, variable: Variable) -> Variable:
+            if dim not in variable.dims:
+                return variable
+            variable = variable.transposed(sorted(variable.dims, key=self._window_dim.__eq__))
+            own = [key for key in along if {*array.coords[key].dims} <= {*variable.dims}]
+            return variable.with_coordinates(own, of=array._operand(name))
+
+        return taken._changed(labelled)
+
+    def _apply(self, function: str, operands: Sequence[Any], *args: Any, **kwargs: Any) -> Any:
+        return self._as_array()._apply(function, operands, *args, **kwargs)
 
     def _along(self, dim: str, skipna: bool | None) -> Rolling[Any]:
         if dim != self._window_dim or not self._array._all_have([self._dim]):
@@ -254,3 +297,8 @@ class Constructed(Windows):
                 f"without groupby, only {self._window_dim!r} can be reduced, in every variable"
             )
         return replace(self._rolling, _min_periods=None if is_false(skipna) else 1)
+
+
+def as_array(operand: Any) -> Any:
+    """`operand`, or an ordinary lazy array if it is the windows of `construct`."""
+    return operand._as_array() if isinstance(operand, Constructed) else operand

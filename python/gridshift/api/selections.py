@@ -157,9 +157,8 @@ class Selections(InPlace, MeetingLabels, Elementwise):
         return self._with_coordinates(scalars) if scalars else self
 
     def sortby(self, variables: Any, ascending: bool = True) -> Self:
-        """Sorts dimensions by their coordinates, or by xarray arrays that lie along them."""
-        keys = variables if isinstance(variables, list) else [variables]
-        keys = [self.coords.get(key, key) if isinstance(key, str) else key for key in keys]
+        """Sorts by a list of `variables`, which are names of coordinates or xarray arrays."""
+        keys = [self.coords.get(key, key) if isinstance(key, str) else key for key in variables]
         names = [name for key in keys for name in getattr(key, "dims", [key])]
         return self._meeting(*keys)._take_as(
             lambda eager: eager.sortby(variables, ascending=ascending), names

@@ -12,9 +12,11 @@ import xarray as xr
 
 from gridshift.api import cell_bounds
 from gridshift.api.indexers import as_names
+from gridshift.api.missing_files import check_has_no_gap
 from gridshift.api.reindex import Reindexing, fill_values, with_neighbours_in_gaps
 from gridshift.api.selected import TakeArrays, numbered, position_name
 from gridshift.api.take import Take
+from gridshift.api.time_axis import has_dates
 from gridshift.api.variable import Variable
 from gridshift.errors import RequestRefused
 
@@ -75,6 +77,8 @@ class Stacking(Reindexing):
         frame = self._with_stacked_indexes(numbered(self._template()), [dim])
         if len(levels := getattr(frame.indexes.get(dim), "names", ())) < 2:
             raise RequestRefused(f"cannot unstack {dim}: stack has not made an index of it")
+        if not any(has_dates(frame[level]) for level in levels):
+            check_has_no_gap(self, dim)
         fills = collections.defaultdict(lambda: np.nan, fill_values(frame.coords, fill_value))
         expected = self._expected(
             "unstack", lambda _: frame.astype(float).unstack(dim, fill_value=fills)

@@ -3,15 +3,23 @@
 from __future__ import annotations
 
 import copy
+import operator
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any, Self
 
 import numpy as np
 
-from gridshift.api.relabel import Relabelling
+from gridshift.api.assignment import Assignment
+from gridshift.api.parts import is_view, with_part_replaced
 from gridshift.api.schema import ArraySchema
 from gridshift.api.views import refuse_change
+from gridshift.boundary import library_callers
 from gridshift.errors import RequestRefused
+
+_MAX_CONVERTED_BYTES = 1 << 30
+"""A larger array is computed only if the user asks for that in so many words."""
+_CALL_METHODS = ("_wrapit", "_wrapreduction", "real", "imag")
+"""How NumPy's functions begin that convert an object only if it lacks a method of their name."""
 
 
 def _of_result(name: str) -> Callable[..., Any]:
@@ -23,7 +31,7 @@ def _of_result(name: str) -> Callable[..., Any]:
     return method
 
 
-class Values(Relabelling):
+class Values(Assignment):
     """The ways to get values that Datasets and DataArrays share."""
 
     to_dataframe, to_pandas, to_dict = map(_of_result, ("to_dataframe", "to_pandas", "to_dict"))
@@ -105,6 +113,32 @@ class ArrayValues(Values, ArraySchema):
     def __iter__(self) -> Iterator[Self]:
         return (self._at(index) for index in range(len(self)))
 
+    def __setitem__(self, key: Any, value: Any) -> None:
+        if isinstance(key, str):
+            return super().__setitem__(key, value)
+        return self._assign_part("isel", key, value)
+
+    def _assign_part(self, selection: str, key: Any, value: Any) -> None:
+        """Changes in place the part that xarray's method `selection` would keep for `key`."""
+        ((name, variable),) = self._variables.items()
+        if self._is_coordinate or (is_view(variable.node) and not self._is_copy):
+            raise RequestRefused(
+                "this array is a view of another, which a change in place would not reach\n"
+                "  Change the other one, or take this one's copy() first."
+            )
+        indexers = self._by_dimension(key)
+        if any(isinstance(at, Values) for at in indexers.values()):
+            raise RequestRefused("a lazy array cannot say what to change in place\n  Use where.")
+        select = operator.methodcaller(selection, indexers)
+        changed = with_part_replaced(self._meeting(*indexers.values()), select, value)
+        self._change({name: changed._operand(name)})
+
+    def __array__(self, dtype: Any = None, copy: bool | None = None) -> np.ndarray:
+        """The computed values, for libraries such as SciPy and Matplotlib (journal 4600)."""
+        if self.nbytes > _MAX_CONVERTED_BYTES or _would_lose_labels():
+            super().__array__()
+        return np.array(self.values, dtype) if copy else np.asarray(self.values, dtype)
+
     def _at(self, key: Any) -> Self:
         """What xarray selects with `[key]`: by position, along the dimensions in their order."""
         return self.isel(self._by_dimension(key))
@@ -140,4 +174,20 @@ class _ByLabel:
             raise RequestRefused('a Dataset\'s loc takes a dictionary, as in loc[{"time": "2019"}]')
         return self._lazy.sel(key)
 
-    __setitem__ = refuse_change
+    def __setitem__(self, key: Any, value: Any) -> None:
+        if not isinstance(self._lazy, ArrayValues):
+            refuse_change()
+        self._lazy._assign_part("sel", key, value)
+
+
+def _would_lose_labels() -> bool:
+    """Whether the caller of `__array__` would have treated a DataArray of xarray by its labels.
+
+    xarray itself would pair the bare values with its own by position. NumPy would have called a
+    method of the DataArray, which may skip NaN, and returned a DataArray.
+    """
+    callers = [own for own in library_callers() if own[1] not in ("__array__", "call")]
+    return any(
+        package in ("xarray", "gridshift") or function.startswith(_CALL_METHODS)
+        for package, function in callers
+    )

@@ -109,6 +109,17 @@ def dropna(r, v, _):
 
 
 @step(2)
+def select_by_values(r, v, _):
+    if not is_array(v) or not v.sharp or v.x.dtype.kind not in "biuf":
+        return None
+    dim = dim_of(r, v)
+    others = [own for own in v.x.dims if own != dim]
+    of_columns = f"{v}.isel({dim}={v}.fillna(0).argmax({dim!r}))"
+    by_mask = f"{v}.isel({dim}={v}.count({others}) > 0)"
+    return (r.choice([of_columns, by_mask]), KEEPS) if others else None
+
+
+@step(2)
 def map_groups(r, v, _):
     if not is_array(v) or "time" not in v.x.dims or v.x.time.dt.year.to_index().nunique() > 12:
         return None
