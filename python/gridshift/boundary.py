@@ -39,12 +39,13 @@ def warn(message: str) -> None:
     warnings.warn(message, stacklevel=level)
 
 
-def library_callers() -> Iterator[tuple[str, str]]:
-    """The package and the name of each function between the caller's and the user's."""
-    frame = sys._getframe(1).f_back
+def library_callers() -> list[tuple[str, str]]:
+    """The package and the name of each function between the caller and the user's code."""
+    frame, found = sys._getframe(1).f_back, []
     while frame and _package_of(frame) in _BELOW:
-        yield _package_of(frame), frame.f_code.co_name
+        found.append((_package_of(frame), frame.f_code.co_name))
         frame = frame.f_back
+    return found
 
 
 def entry(function: FunctionT) -> FunctionT:

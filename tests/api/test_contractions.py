@@ -171,7 +171,6 @@ def test_the_dot_of_windows_is_a_filter(code, both):
         ("x.rolling(time=6).construct('window').dot(taps * area)", "has only 'window'"),
         ("x.rolling(time=6).construct('window').dot(taps.where(taps > 0))", "missing or infinite"),
         ("lib.dot(ds, x)", "no Dataset"),
-        ("lib.dot(patterns, area)", "none of the operands is lazy"),
         ("x.dot(y, 'depth').sizes", "depth"),
     ],
 )

@@ -162,7 +162,7 @@ def test_reductions_are_computed_in_float64(compare, code):
         ("ds.a.rolling(time=3, min_periods=0)", "positive integer"),
         ("np.add.reduce(ds.a)", "cannot apply add.reduce"),
         ("xr.where(ds.a, 1, 0)", "has no values yet"),
-        ("ds.a + np.arange(5)", "cannot compute with a ndarray"),
+        ("ds.a + np.arange(99)", "does not fit"),
         ("ds.a + xr.DataArray([1, 2], dims='lat')", "does not match"),
         ("ds.a + 2**60", "float64 may round"),
         ("ds.a.sel(time='2019') - ds.a.sel(time='2020')", "does not match"),

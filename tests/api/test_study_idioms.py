@@ -69,12 +69,21 @@ def test_a_part_is_assigned(store, code):
         "ds.t - ds.u.rolling(time=3).construct('w') ** 2",
         "lib.corr(*(x.rolling(time=9, center=True).construct('w') for x in (ds.t, ds.u)), 'w')",
         "ds.t.rolling(time=5, min_periods=4).reduce(np.nanpercentile, q=90)",
+        "ds.t.rolling(time=4).construct(time='w', stride=3, fill_value=0)",
+        "ds.rolling(lat=3, lon=2, center=True).construct(lat='y', lon='x')",
+        "ds.u.rolling(lat=2, lon=2).reduce(np.ptp)",
+        "ds.u.coarsen(time=5, lon=2, boundary='trim').reduce(np.ptp)",
+        "ds.t * np.cos(ds.lat.values)[:, None]",
+        "np.arange(4) > ds.t",
+        "ds.t.where(ds.mask.values > 0, ds.u)",
+        "lib.where(np.eye(3, 4) > 0, 0, ds.t)",
+        "lib.where(ds.lat > 10, 1, -1) * lib.DataArray([1, 2, 3], dims='lat') * ds.t",
         "np.logaddexp(ds.t, ds.u)",
         "np.modf(ds.t)[1]",
     ],
 )
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
-def test_windows_and_ufuncs_that_the_engine_lacks(store, code):
+def test_windows_bare_arrays_and_ufuncs_that_the_engine_lacks(store, code):
     assert_same(store, f"out = {code}", with_attributes=False)
 
 
@@ -84,6 +93,11 @@ def test_windows_and_ufuncs_that_the_engine_lacks(store, code):
         "ds.lat[ds.u.argmax('lat')]",
         "ds.time.where(ds.u[:, 1, 1] > 9, drop=True)",
         "ds.time.where(ds.u > 9)",
+        "lib.concat((x.mean('time').compute() for x in (ds.t, ds.u)), 'k')",
+        "lib.corr(ds.t.compute(), ds.u.compute(), 'time')",
+        "lib.Dataset(coords={'lat': ds.lat}).assign(m=ds.u.max('time'))",
+        "lib.Dataset(); out['m'] = ds.u.max('time')",
+        "ds.u.groupby('time.year').map(lambda year: year.idxmax('time'))",
         "ds.lat.broadcast_like(ds.u)",
         "ds.lat[:2].reindex_like(ds.u)",
         "ds.mask.copy(data=np.flipud(ds.mask))",
@@ -110,6 +124,10 @@ def test_xarray_and_numpy_take_a_lazy_argument(store, code):
         ("ds.t[:2] = ds.u[2:4]", "different labels"),
         ("ds.t[0] = np.ones(3)", "do not fit"),
         ("ds.mask.astype(int)[0] = np.nan", "NaN"),
+        ("ds.t * np.ones(3)", "does not fit"),
+        ("ds.t.where(ds.lon > 0, np.ones(4))", "with a ndarray"),
+        ("ds.lon.variable * ds.t", "with a ndarray"),
+        ("x = ds.lon * 1.0; x += ds.t[0, 0]", "with keywords"),
         ("xr.DataArray(ds.t)", "no values yet"),
         ("xr.where(ds.t > 1, ds.lat, 0)", "no values yet"),
         ("np.argsort(ds.t)", "no values yet"),
@@ -136,6 +154,20 @@ def test_a_job_fails_if_its_indexer_no_longer_holds(tmp_path, code):
     data.where(DS.time != TIME[3]).to_zarr(path, mode="r+", **how)
     with pytest.raises(gridshift.GridshiftError, match="source has changed"):
         lazy.compute()
+
+
+def test_a_curve_is_fitted(store):
+    code = "out = ds.u.curvefit('lon', lambda x, a, b: a * x + b).curvefit_coefficients"
+    lazy, expected = run_both(store, code)
+    xr.testing.assert_allclose(lazy.compute(), expected, atol=1e-5)
+
+
+def test_the_dimension_of_the_bounds_can_be_dropped(tmp_path):
+    data = DS[["u"]].assign(lat_bnds=(("lat", "bnds"), DS.lat.values[:, None] + [-5, 5]))
+    data["lat"] = data.lat.assign_attrs(bounds="lat_bnds")
+    data.to_netcdf(path := tmp_path / "in.nc")
+    assert "lat_bnds" in (lazy := gridshift.source(path))
+    assert "lat_bnds" not in lazy.drop_dims("bnds").compute().variables
 
 
 def test_a_number_with_units_of_its_own_ends_the_arrays(store):

@@ -14,12 +14,14 @@ from numpy.typing import DTypeLike
 from gridshift.api import function_call
 from gridshift.api.dataset import DataArray, Dataset
 from gridshift.api.function_call import Arguments, FunctionCall, in_memory
+from gridshift.api.in_memory import or_xarrays
 from gridshift.api.units import QUANTITY, without
 from gridshift.errors import RequestRefused
 from gridshift.udf import adapters
 from gridshift.udf.function import Function, function
 
 
+@or_xarrays
 def apply_ufunc(
     func: Callable[..., Any],
     *args: Any,

@@ -95,6 +95,21 @@ class Coarsen(Reductions):
             "construct", lambda x: x.coarsen(lengths).construct(window_dim, keep_attrs, **by_name)
         )
 
+    def reduce(self, func: Any, keep_attrs: bool | None = None, **kwargs: Any) -> Any:
+        """`func(blocks, axis=..., **kwargs)` at the nodes, for the blocks of one DataArray."""
+        array: Any = self._array
+        if array._in_xarray is xr.Dataset:
+            raise RequestRefused("a function reduces the blocks of one DataArray\n  Use map.")
+        along = [key for key, own in array.coords.items() if self._blocks.keys() & own.dims]
+        names = {dim: (f"block of {dim}", f"place along {dim}") for dim in self._blocks}
+        blocks = replace(self, _array=array.drop_vars(along)).construct(names)
+        places = [place for _, place in names.values()]
+        reduced = blocks.reduce(func, places, keep_attrs=keep_attrs, **kwargs)
+        reduced = reduced.rename({block: dim for dim, (block, _) in names.items()})
+        labelled = self.count()
+        kept = [key for key in along if key in labelled.coords]
+        return reduced._each(lambda own: own.with_coordinates(kept, of=labelled._operand("")))
+
     def prod(self, **options: Any) -> Any:
         """The product of each block's valid values."""
         lengths, boundary, side = (

@@ -16,6 +16,7 @@ from gridshift.api import alignment, cell_bounds, logical_plan
 from gridshift.api.attributes import with_more_attributes
 from gridshift.api.cuts import cutting
 from gridshift.api.dataset import DataArray, Dataset, Lazy, as_lazy
+from gridshift.api.in_memory import or_xarrays
 from gridshift.api.joins import without_lost_coordinates
 from gridshift.api.operands import LITERAL_NAME, literal
 from gridshift.api.reindex import (
@@ -39,6 +40,7 @@ _SELECTED = "..."
 """To the engine, all dimensions of which one element has been selected."""
 
 
+@or_xarrays
 def concat(
     objs: Iterable[Any],
     dim: Any,
@@ -69,7 +71,7 @@ def concat(
     if not all(isinstance(part, Lazy | xr.DataArray | xr.Dataset) for part in parts):
         raise RequestRefused("concat takes a list of DataArrays or of Datasets")
     if not any(isinstance(part, Lazy) for part in parts):
-        raise RequestRefused("none of the parts is lazy\n  Use xarray.concat.")
+        raise RequestRefused("none of the parts is lazy\n  Compute the other arguments too.")
     if options.get("data_vars") == "different":
         raise RequestRefused('data_vars="different" needs the values\n  Use "all" or "minimal".')
     parts = [

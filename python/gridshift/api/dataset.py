@@ -33,6 +33,7 @@ from gridshift.api.combining import as_one_array
 from gridshift.api.computation import Computation, template_of
 from gridshift.api.expressions import call
 from gridshift.api.grouping import GroupBy
+from gridshift.api.in_memory import OrXarrays
 from gridshift.api.indexers import as_names
 from gridshift.api.interpolation import Interpolating
 from gridshift.api.left_operands import accept_lazy_operands
@@ -60,7 +61,16 @@ _OF_TEMPLATE = ("dtypes", "get_axis_num", "get_index", "info", "xindexes")
 """What xarray can tell without the values."""
 
 
-class Lazy(Shorthands, AlongSeries, Positions, Values, Coarsenable, Interpolating, Regridding):
+class Lazy(
+    Shorthands,
+    AlongSeries,
+    Positions,
+    Values,
+    Coarsenable,
+    Interpolating,
+    Regridding,
+    metaclass=OrXarrays,
+):
     """What Datasets and DataArrays share. Run as it is, a selection is a plain rechunk."""
 
     def __getattr__(self, name: str) -> Any:
@@ -153,6 +163,16 @@ class Lazy(Shorthands, AlongSeries, Positions, Values, Coarsenable, Interpolatin
             }
         )._made_of(self)
 
+    def curvefit(self, coords: Any, func: Any, reduce_dims: Any = None, **options: Any) -> Any:
+        """xarray's fit of `func` by SciPy, which runs at the nodes as your own function does."""
+        from gridshift.api.apply import apply
+
+        listed = [coords] if isinstance(coords, str | xr.DataArray) else coords
+        each = (self[own] if isinstance(own, str) else own for own in listed)  # type: ignore[index]
+        along = [*(str(dim) for own in each for dim in own.dims), *as_names(reduce_dims or ())]
+        fit = self._in_xarray.curvefit  # type: ignore[attr-defined]
+        return apply(fit, self, coords, func, reduce_dims, along=dict.fromkeys(along), **options)
+
     def map_blocks(
         self,
         func: Callable[..., Any],
@@ -210,7 +230,7 @@ class DataArray(Lazy, ArrayShorthands, ArrayValues):
     def __init__(self, *_: Any, **__: Any) -> None:
         raise RequestRefused(
             "a lazy DataArray comes from gridshift.source\n"
-            "  Make an xarray.DataArray of values in memory. It can be an operand as it is."
+            "  Give one other labels with rename and assign_coords."
         )
 
     @property

@@ -13,7 +13,7 @@ from typing import Any
 import xarray as xr
 
 from gridshift.api.alignment import for_arithmetic
-from gridshift.api.elementwise import Elementwise
+from gridshift.api.in_memory import or_xarrays
 from gridshift.api.logical_plan import Node
 from gridshift.api.reductions import Dims
 from gridshift.api.rolling import Constructed
@@ -21,10 +21,11 @@ from gridshift.api.variable import Variable
 from gridshift.errors import RequestRefused
 
 
+@or_xarrays
 def dot(*arrays: Any, dim: Dims = None) -> Any:
     """The sum of the products of `arrays` along `dim`, by default the dimensions that they share.
 
-    At least one of them must be lazy. As in xarray, a missing value makes its sums NaN.
+    As in xarray, a missing value makes its sums NaN.
     """
     if any(isinstance(array, Constructed) for array in arrays) and len(arrays) == 2:
         windows, weights = arrays if isinstance(arrays[0], Constructed) else arrays[::-1]
@@ -32,8 +33,6 @@ def dot(*arrays: Any, dim: Dims = None) -> Any:
     for array in arrays:
         if getattr(type(array), "_in_xarray", type(array)) is not xr.DataArray:
             raise RequestRefused(f"dot takes DataArrays, and no {type(array).__name__}")
-    if not any(isinstance(array, Elementwise) for array in arrays):
-        raise RequestRefused("none of the operands is lazy\n  Use xarray.dot.")
     is_exact = xr.get_options()["arithmetic_join"] == "exact"  # type: ignore[no-untyped-call]
     aligned = for_arithmetic(arrays, "exact" if is_exact else "inner")
     counts = collections.Counter(own for array in aligned for own in array.dims)

@@ -12,7 +12,9 @@ from gridshift.api.alignment import align, for_arithmetic
 from gridshift.api.computation import Computation
 from gridshift.api.dataset import DataArray, Dataset, Lazy, as_lazy
 from gridshift.api.expressions import call
+from gridshift.api.in_memory import or_xarrays
 from gridshift.api.merge import as_dataset
+from gridshift.api.operating import of_elements
 from gridshift.api.reductions import Dims
 from gridshift.api.request import Merge
 from gridshift.api.rolling import as_array
@@ -26,12 +28,10 @@ _MAX_DEGREE = 24
 """An expression reads at most 32 arrays."""
 
 
+@or_xarrays
 def where(cond: Any, x: Any, y: Any) -> Any:
-    """`x` where `cond` is true, and elsewhere `y`. At least one of them must be lazy."""
-    for operand in (cond, x, y):
-        if isinstance(operand, Lazy):
-            return operand._apply("where", [cond, x, y])
-    raise RequestRefused("none of the operands is lazy\n  Use xarray.where.")
+    """`x` where `cond` is true, and elsewhere `y`."""
+    return of_elements("where", [cond, x, y], None, "first")
 
 
 def broadcast(*args: Any, exclude: Any = None) -> tuple[Any, ...]:
@@ -77,6 +77,7 @@ def ones_like(other: Any, dtype: Any = None) -> Any:
     return full_like(other, 1, dtype)
 
 
+@or_xarrays
 def cov(
     da_a: DataArray, da_b: DataArray, dim: Dims = None, ddof: int = 1, weights: Any = None
 ) -> DataArray:
@@ -92,6 +93,7 @@ def cov(
     return result
 
 
+@or_xarrays
 def corr(da_a: DataArray, da_b: DataArray, dim: Dims = None, weights: Any = None) -> DataArray:
     """Pearson's correlation along `dim`, of the elements that are valid in both arrays."""
     if weights is None:
@@ -132,6 +134,7 @@ def _reduce_pair(function: Mapping[str, Any], a: DataArray, b: DataArray, dim: D
     return product._each(lambda _: reduce_pair(a._operand(""), b._operand(""), how))
 
 
+@or_xarrays
 def polyval(coord: xr.DataArray, coeffs: Any, degree_dim: str = "degree") -> Any:
     """The polynomial that `polyfit` gave, at each label of `coord`. Subtract it to detrend."""
     is_lazy = isinstance(coeffs, Lazy)

@@ -16,6 +16,8 @@ from gridshift.api.computation import Computation
 from gridshift.api.dot import dot
 from gridshift.api.elementwise import OPERATORS, Elementwise
 from gridshift.api.rolling import Constructed
+from gridshift.api.values import MAX_CONVERTED_BYTES
+from gridshift.errors import RequestRefused
 
 
 def _wrap(xarray_class: type, name: str, function: str) -> None:
@@ -51,6 +53,11 @@ def _wrap_where(xarray_class: Any) -> None:
 def _computed(given: Any) -> Any:
     """`given` with xarray's objects in place of lazy ones, also in a dict or a list."""
     if isinstance(given, Computation):
+        if given._template().nbytes > MAX_CONVERTED_BYTES:
+            raise RequestRefused(
+                "this lazy array is too large for an xarray object to compute it unasked\n"
+                "  Call the method on a lazy object, or pass the array's compute()."
+            )
         return given.compute()
     if type(given) is dict:
         return {key: _computed(own) for key, own in given.items()}
@@ -89,14 +96,15 @@ def _wrap_dot() -> None:
 def accept_lazy_operands() -> None:
     """Makes xarray's operators, `where` and `dot` give a lazy result of a lazy operand.
 
-    Its selections compute a lazy indexer, and methods such as `broadcast_like` take the labels.
+    Its selections and assignments compute a lazy argument. `broadcast_like` takes its labels.
     """
     for xarray_class in (xr.DataArray, xr.Dataset):
         _wrap_where(xarray_class)
         for name in ("broadcast_like", "reindex_like", "interp_like"):
             _wrap_arguments(xarray_class, name, _template)
-        for name in ("isel", "sel", "sortby"):
+        for name in ("isel", "sel", "sortby", "__setitem__", "fillna"):
             _wrap_arguments(xarray_class, name, _computed)
         for name, function in OPERATORS.items():
             _wrap(xarray_class, f"__{name}__", function)
+    _wrap_arguments(xr.Dataset, "assign", _computed)
     _wrap_dot()  # `@` calls it.

@@ -15,6 +15,7 @@ import numpy as np
 import xarray as xr
 
 from gridshift.api.relabel import Relabelling
+from gridshift.api.schema import ArraySchema
 from gridshift.api.selected import numbered, position_name
 from gridshift.boundary import check_arguments
 from gridshift.errors import RequestRefused
@@ -126,6 +127,8 @@ class HasMembers:
         results = [func(group, *args, **kwargs) for _, group in self]
         if not all(isinstance(own, Relabelling | xr.DataArray | xr.Dataset) for own in results):
             raise RequestRefused("the function of map must return a DataArray or a Dataset")
+        if any(isinstance(own, ArraySchema) and own.dtype.kind in "MmO" for own in results):
+            results = [own.compute() for own in results]  # The engine joins no dates.
         join: Any = xr.concat
         if any(isinstance(own, Relabelling) for own in results):
             # The steps between two groups are other groups', and not missing.

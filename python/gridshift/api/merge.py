@@ -19,6 +19,7 @@ from gridshift.api.alignment import check_have_same_units, templates_of, with_co
 from gridshift.api.attributes import attribute_edit
 from gridshift.api.concat import OPTIONS, are_one_variable, check_are_options, concat
 from gridshift.api.dataset import DataArray, Dataset, Lazy, as_lazy
+from gridshift.api.in_memory import or_xarrays
 from gridshift.api.seams import check_leave_no_gap
 from gridshift.api.source import source
 from gridshift.api.time_axis import refusal_for_times
@@ -32,6 +33,7 @@ _AS_A_SOURCE = {"data_vars": "minimal", "coords": "minimal", "compat": "override
 _CONCURRENT_OPENS = 8
 
 
+@or_xarrays
 def merge(
     objects: Iterable[Any],
     compat: str = "no_conflicts",

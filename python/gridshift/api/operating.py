@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from dataclasses import replace
 from typing import Any
 
+import numpy as np
 import xarray as xr
 
 from gridshift.api import expressions, joins
@@ -14,6 +15,8 @@ from gridshift.api.dataset import DataArray, Dataset, Lazy, as_lazy
 from gridshift.api.grouping import GroupBy
 from gridshift.api.rolling import as_array
 from gridshift.api.variable import Variable
+from gridshift.boundary import library_callers
+from gridshift.errors import RequestRefused
 
 
 def of_elements(
@@ -21,6 +24,9 @@ def of_elements(
 ) -> Any:
     """`function` of the aligned `operands`, with the "first" one's name, or their "common" one."""
     operands = [*map(as_array, operands)]
+    if any(type(own) is np.ndarray and own.ndim for own in operands):
+        operands, dims = _by_position(operands)
+        return of_elements(function, operands, order, named).transpose(*dims)
     operands = [
         joins.without_lost_coordinates(operand, operands)._meeting(*operands)
         if isinstance(operand, Lazy) and operand._source
@@ -88,3 +94,31 @@ def of_elements(
     names = {array.name for array in (arrays if named == "common" else arrays[:1])}
     result._is_named = len(names) == 1 and None not in names
     return result
+
+
+def _by_position(operands: Sequence[Any]) -> tuple[list[Any], tuple[Any, ...]]:
+    """`operands` with NumPy's arrays along the last dimensions of the others, and those."""
+    is_bare = [isinstance(own, np.ndarray | np.number | int | float) for own in operands]
+    labelled = [own for own, bare in zip(operands, is_bare, strict=True) if not bare]
+    # xarray passes on the bare values of its own objects, which have an order of their own.
+    if (
+        any(package == "xarray" for package, _ in library_callers())
+        or not all(isinstance(own, DataArray | xr.DataArray) for own in labelled)
+        or len({tuple(own.sizes.items()) for own in labelled}) != 1
+    ):
+        raise RequestRefused(
+            "cannot compute with a ndarray here\n  Make it an xarray.DataArray, with dimensions."
+        )
+    like = labelled[0]
+
+    def placed(own: Any) -> Any:
+        if isinstance(own, DataArray):
+            return own._pinned(own.dims)
+        if type(own) is not np.ndarray or not own.ndim:
+            return own
+        sizes = zip(own.shape[::-1], like.shape[::-1], strict=False)
+        if own.ndim > like.ndim or any(ours not in (1, theirs) for ours, theirs in sizes):
+            raise RequestRefused(f"a ndarray of the shape {own.shape} does not fit {like.shape}")
+        return xr.DataArray(own, dims=like.dims[-own.ndim :], name=like.name).squeeze()
+
+    return [*map(placed, operands)], like.dims

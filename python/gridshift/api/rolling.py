@@ -25,7 +25,6 @@ from gridshift.errors import RequestRefused
 from gridshift.udf.methods import METHODS
 
 LazyT = TypeVar("LazyT")
-_WINDOW = "place in the window"
 _OF_QUANTITY = ("units", "standard_name", "units_metadata")
 
 
@@ -153,21 +152,37 @@ class Rolling(Generic[LazyT]):
         """`func(windows, axis=..., **kwargs)` at the nodes. NaN stands for what a window lacks."""
         if self._array._in_xarray is xr.Dataset:
             raise RequestRefused("a function reduces the windows of one DataArray\n  Use map.")
-        windows = self.construct(_WINDOW)._as_array()
-        reduced = windows.reduce(func, _WINDOW, keep_attrs=keep_attrs, **kwargs)
+        names = {dim: f"window along {dim}" for dim in self._windows}
+        reduced = as_array(self.construct(names)).reduce(
+            func, [*names.values()], keep_attrs=keep_attrs, **kwargs
+        )
         return cast(LazyT, reduced.where(cast(Any, self.count()).notnull()))
 
-    def construct(self, window_dim: str) -> Constructed:
-        """The windows along a new dimension, which are not copied for `dot` or a reduction."""
+    def construct(
+        self, window_dim: Any = None, *, stride: Any = 1, fill_value: Any = None, **by_name: str
+    ) -> Any:
+        """The windows along new dimensions. They are not copied for `dot` or a reduction."""
+        names = by_name or window_dim
+        names = names if isinstance(names, Mapping) else dict.fromkeys(self._windows, names)
+        if names.keys() != self._windows.keys():
+            raise RequestRefused(f"construct needs a new name for each of {[*self._windows]}")
+        if len(names) == 1 and stride == 1 and fill_value is None:
+            return self._constructed(*names.values())
+        array = self._array
+        for dim, window in self._windows.items():
+            step = stride.get(dim, 1) if isinstance(stride, Mapping) else stride
+            windows = Rolling[Any](array, {dim: window}, None)._constructed(names[dim])
+            array = windows._as_array(fill_value).isel({dim: slice(None, None, step)})
+        return array
+
+    def _constructed(self, window_dim: Any) -> Constructed:
         if not isinstance(window_dim, str) or window_dim in self._array.dims:
             raise RequestRefused("construct takes the name of a new dimension")
         if self._array._in_xarray is xr.Dataset and window_dim in self._array._written:
             raise RequestRefused(
                 f"{window_dim} names both a variable and the windows\n  Rename one of them."
             )
-        (dim, window), *others = self._windows.items()
-        if others:
-            raise RequestRefused("construct takes a window along one dimension")
+        ((dim, window),) = self._windows.items()
         fields = {"window": window.length, "center": None if window.center else False}
         return Constructed(self._array, dim, window_dim, fields, self)
 
@@ -267,7 +282,7 @@ class Constructed(Windows, Elementwise):
 
         return reduce
 
-    def _as_array(self) -> Any:
+    def _as_array(self, fill_value: Any = None) -> Any:
         """The windows as an ordinary array, which repeats each element for each of its windows."""
         array, dim, (window,) = self._array, self._dim, self._rolling._windows.values()
         check_has_no_gap(array, dim)
@@ -277,7 +292,7 @@ class Constructed(Windows, Elementwise):
         nearest = wanted.clip(0, here.size - 1)
         along = [key for key, own in array.coords.items() if dim in own.dims]
         taken = array.drop_vars(along).isel({dim: nearest})
-        taken = taken._filled(wanted == nearest, None, array._templates_by_name())
+        taken = taken._filled(wanted == nearest, fill_value, array._templates_by_name())
 
         def labelled(name: str, variable: Variable) -> Variable:
             if dim not in variable.dims:

@@ -220,8 +220,14 @@ class DatasetShorthands(Shorthands):
     def drop_dims(self, drop_dims: Any, *, errors: str = "raise") -> Self:
         """The Dataset without the variables and the coordinates that have these dimensions."""
         of_text = {dim for own in self._unreadable.values() for dim in own.text_dims}
-        dims = [dim for dim in as_names(drop_dims) if dim in self.dims or dim not in of_text]
+        bounds = self._describe().companions
+        unseen = of_text | {dim for own in bounds.values() for dim in own.dims}
+        dims = [dim for dim in as_names(drop_dims) if dim in self.dims or dim not in unseen]
+        edges = {*as_names(drop_dims)} - {*self.dims}
         expected = self._expected("drop", lambda x: x.drop_dims(dims, errors=errors))
-        kept: Self = self.drop_vars([name for name in self._written if name not in expected])
+        dropped = [name for name in self._written if name not in expected]
+        kept: Self = self.drop_vars(
+            dropped + [key for key in bounds if edges & {*bounds[key].dims}]
+        )
         kept._drop_text_along(as_names(drop_dims))
         return kept

@@ -176,7 +176,7 @@ class Updating(DatasetShorthands):
         """The Dataset of `func(variable, *args, **kwargs)`. It gets each lazy variable here."""
         results = {name: func(array, *args, **kwargs) for name, array in self.items()}
         mapped = type(self)(results, attrs={} if is_false(keep_attrs) else self.attrs)
-        return cast("Dataset", mapped._made_of(self))
+        return cast("Dataset", mapped._made_of(self) if isinstance(mapped, Updating) else mapped)
 
 
 def check_names(names: Iterable[Hashable]) -> None:

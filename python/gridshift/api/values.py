@@ -16,10 +16,8 @@ from gridshift.api.views import refuse_change
 from gridshift.boundary import library_callers
 from gridshift.errors import RequestRefused
 
-_MAX_CONVERTED_BYTES = 1 << 30
+MAX_CONVERTED_BYTES = 1 << 30
 """A larger array is computed only if the user asks for that in so many words."""
-_CALL_METHODS = ("_wrapit", "_wrapreduction", "real", "imag")
-"""How NumPy's functions begin that convert an object only if it lacks a method of their name."""
 
 
 def _of_result(name: str) -> Callable[..., Any]:
@@ -135,9 +133,13 @@ class ArrayValues(Values, ArraySchema):
 
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> np.ndarray:
         """The computed values, for libraries such as SciPy and Matplotlib (journal 4600)."""
-        if self.nbytes > _MAX_CONVERTED_BYTES or _would_lose_labels():
+        if self.nbytes > MAX_CONVERTED_BYTES or _would_lose_labels():
             super().__array__()
         return np.array(self.values, dtype) if copy else np.asarray(self.values, dtype)
+
+    def __array_wrap__(self, *_: Any, **__: Any) -> Any:
+        """NumPy asks for this where it would have returned a DataArray of xarray."""
+        return super().__array__()
 
     def _at(self, key: Any) -> Self:
         """What xarray selects with `[key]`: by position, along the dimensions in their order."""
@@ -181,13 +183,6 @@ class _ByLabel:
 
 
 def _would_lose_labels() -> bool:
-    """Whether the caller of `__array__` would have treated a DataArray of xarray by its labels.
-
-    xarray itself would pair the bare values with its own by position. NumPy would have called a
-    method of the DataArray, which may skip NaN, and returned a DataArray.
-    """
-    callers = [own for own in library_callers() if own[1] not in ("__array__", "call")]
-    return any(
-        package in ("xarray", "gridshift") or function.startswith(_CALL_METHODS)
-        for package, function in callers
-    )
+    """Whether `__array__` is called by xarray, which would pair the values by position."""
+    callers = [own for own in library_callers() if own[1] not in ("__array__", "call", "pipe")]
+    return any(package in ("xarray", "gridshift") for package, _ in callers)
