@@ -258,7 +258,6 @@ def test_a_first_dimension_without_labels_can_be_written_as_netcdf(new_both, clu
 @pytest.mark.parametrize(
     ("code", "words"),
     [
-        ("era.t.cumsum(['time'])", "one dimension"),
         ("era.t.isin(np.arange(2000))", "isin takes"),
         ("sum(era.t.isel(lat=0) for _ in range(2000)).plan()", "too many steps"),
         ("era.t.isel(lat=[0, 0, 1]).differentiate('lat')", "repeats a label"),

@@ -34,7 +34,7 @@ def test_a_terminal_shows_a_few_lines():
     [
         "x.sel(lat=1234).sizes",
         "x.mean('nothing').compute()",
-        "x.curvefit",
+        "x.searchsorted",
         "x + 'text'",
         "x.attrs.update(a=[1]) or x.attrs['a'].append(2)",
         "x.coords.update({'lat': [1]})",

@@ -6,6 +6,7 @@ A study goes on in xarray after `compute`, and builds its masks there, with the 
 from __future__ import annotations
 
 import functools
+import inspect
 from abc import ABCMeta
 from collections.abc import Callable, Iterator, Mapping, ValuesView
 from typing import Any, TypeVar, cast
@@ -14,6 +15,7 @@ import xarray as xr
 
 from gridshift.api.computation import Computation
 from gridshift.api.elementwise import Elementwise
+from gridshift.boundary import check_arguments, without_harmless
 
 FunctionT = TypeVar("FunctionT", bound=Callable[..., Any])
 
@@ -31,12 +33,16 @@ def has_lazy(given: Any) -> bool:
 
 def or_xarrays(function: FunctionT) -> FunctionT:
     """`function`, or xarray's of its name if no argument is lazy."""
+    taken = inspect.signature(function).parameters
 
     @functools.wraps(function)
     def call(*args: Any, **kwargs: Any) -> Any:
         args = tuple([*own] if isinstance(own, Iterator | ValuesView) else own for own in args)
-        chosen = function if has_lazy([args, kwargs]) else getattr(xr, function.__name__)
-        return chosen(*args, **kwargs)
+        if not has_lazy([args, kwargs]):
+            return getattr(xr, function.__name__)(*args, **kwargs)
+        kwargs = without_harmless(kwargs, taken)
+        check_arguments(function, *args, **kwargs)
+        return function(*args, **kwargs)
 
     return cast(FunctionT, call)
 

@@ -44,9 +44,11 @@ def of_elements(
         operands = for_arithmetic(operands[::-1])[::-1]
     elif function != "where":  # With three operands, xarray needs equal labels too.
         operands = for_arithmetic(operands, "inner" if function == "mask" else None)
+    operands = joins.without_carried_conflicts(operands)
     given = operands = [as_lazy(operand, beside=operands) for operand in operands]
     if grouped := [operand for operand in operands if isinstance(operand, GroupBy)]:
         operands = grouped[0]._ungrouped(operands, is_operator=named == "common")
+        operands = joins.without_carried_conflicts(operands)
     if named == "common" and function in expressions.COMPARISONS:
         # In xarray the operand to the right may do the comparing, and its dimensions then lead.
         order = sorted((0, 1), key=lambda at: not isinstance(given[at], GroupBy))
