@@ -221,6 +221,19 @@ def test_a_trials_process_keeps_its_id_until_its_group_is_killed(monkeypatch):
     assert was_taken == [True]
 
 
+@pytest.mark.parametrize("edit", ["function", "method", "code"])
+def test_an_edit_after_an_earlier_search_is_found(edit, monkeypatch):
+    holder, name, value, place = {
+        "function": (np, "ptp", lambda: 0, ("numpy", "ptp")),
+        "method": (np.finfo, "__str__", lambda: 0, ("numpy", "finfo", "__str__")),
+        "code": (np.ones, "__code__", (lambda: 0).__code__, ("numpy", "ones")),
+    }[edit]
+    assert place not in editable_places(["numpy"])
+    monkeypatch.setattr(holder, name, value)
+
+    assert place in editable_places(["numpy"])
+
+
 def test_equal_calls_that_state_their_type_share_one_trial(tmp_path):
     def noted(values):
         (tmp_path / str(os.getpid())).touch()

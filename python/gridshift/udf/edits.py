@@ -8,12 +8,14 @@ less common package all globals that hold plain data are compared.
 from __future__ import annotations
 
 import functools
+import itertools
+import operator
 import subprocess
 import sys
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
 from types import FunctionType, MethodType
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -28,14 +30,56 @@ _TIMEOUT_S = 120
 _HASH_SEEDS = (1, 2, 3)
 
 
+class _Search(NamedTuple):
+    """The editable `places` that were found in some `holders`, when those had these `contents`."""
+
+    holders: list[object]
+    contents: list[Any]
+    places: list[Place]
+
+
+_last_search = _Search([], [], [])
+"""A search takes 0.1 s, and `groupby(...).map` or a Dataset makes dozens of calls in a row."""
+
+
 def editable_places(packages: Collection[str]) -> list[Place]:
     """The places to compare in the loaded modules of the numerical ones among `packages`."""
-    wanted, seen = {*packages} & {*_NUMERICAL_PACKAGES}, set()
+    global _last_search
+    wanted, last = {*packages} & {*_NUMERICAL_PACKAGES}, _last_search
+    loaded = sys.modules.copy().items()
+    modules = dict(sorted(item for item in loaded if item[0].partition(".")[0] in wanted))
+    contents = _contents(modules, last.holders)
+    if len(contents) != len(last.contents) or any(map(operator.is_not, contents, last.contents)):
+        holders, places = _search(modules)
+        _last_search = last = _Search(holders, _contents(modules, holders), places)
+    return [*last.places]
+
+
+def _contents(modules: Mapping[str, Any], holders: Sequence[object]) -> list[Any]:
+    """The objects that decide the result of a search."""
+    namespaces = [modules, *map(vars, holders)]
+    values = [*itertools.chain.from_iterable(map(operator.methodcaller("values"), namespaces))]
+    codes = [value.__code__ for value in values if type(value) is FunctionType]
+    return [*itertools.chain.from_iterable(namespaces), *values, *codes]
+
+
+def _search(modules: Mapping[str, Any]) -> tuple[list[object], list[Place]]:
+    """The `modules` with their classes and objects, and the editable places in those."""
+    holders: list[object] = []
     places: list[Place] = []
-    for module_name, module in sorted(sys.modules.copy().items()):
-        if (package := module_name.partition(".")[0]) not in wanted:
-            continue
-        members = dict(_members(module))
+    seen = set()
+
+    def members_of(holder: object) -> list[tuple[str, Any]]:
+        try:
+            members = [*vars(holder).copy().items()]
+        except TypeError:
+            return []
+        holders.append(holder)
+        return members
+
+    for module_name, module in modules.items():
+        package = module_name.partition(".")[0]
+        members = dict(members_of(module))
         exported = {*members.get("__all__", ())}
         for name, value in members.items():
             # Any other name may be left by a loop over a set, whose order differs in each process.
@@ -47,16 +91,11 @@ def editable_places(packages: Collection[str]) -> list[Place]:
             is_new = (id(value), is_public) not in seen
             if is_new and str(owner.__module__).partition(".")[0] == package:
                 seen.add((id(value), is_public))
-                edited = (member for member in _members(value) if _is_editable(*member, is_public))
+                edited = (
+                    member for member in members_of(value) if _is_editable(*member, is_public)
+                )
                 places += [(module_name, name, attribute) for attribute, _ in edited]
-    return places
-
-
-def _members(holder: object) -> Iterator[tuple[str, Any]]:
-    try:
-        return iter(vars(holder).copy().items())
-    except TypeError:
-        return iter(())
+    return holders, places
 
 
 def _name_of(value: Any) -> str | None:

@@ -51,11 +51,19 @@ def hash_of(path: Path) -> str:
 def records(place: Path) -> dict[Path, dict[str, str]]:
     """Each RECORD that lists files at `place`, with their hashes by their relative paths."""
     found = {}
-    for record in sorted(place.parent.glob("*.dist-info/RECORD")):
+    for folder in _distributions_in(place.parent):
         with contextlib.suppress(OSError, ValueError, IndexError, csv.Error):
-            if hashes := _hashes_in(str(record), record.stat().st_ctime_ns, place.name):
-                found[record] = hashes
+            record = os.path.join(folder, "RECORD")
+            if hashes := _hashes_in(record, os.stat(record).st_ctime_ns, place.name):
+                found[Path(record)] = hashes
     return found
+
+
+def _distributions_in(folder: Path) -> list[str]:
+    """`glob` takes five times as long, and this is asked eight times for each function."""
+    with contextlib.suppress(OSError), os.scandir(folder) as entries:
+        return sorted(entry.path for entry in entries if entry.name.endswith(".dist-info"))
+    return []
 
 
 @functools.cache
@@ -106,7 +114,12 @@ def _needed_by_common() -> set[str]:
 
 def is_in_installation(path: Path) -> bool:
     is_in_site = not {"site-packages", "dist-packages"}.isdisjoint(path.parts)
-    return is_in_site or path.is_relative_to(sysconfig.get_path("stdlib"))
+    return is_in_site or path.is_relative_to(_standard_library())
+
+
+@functools.cache
+def _standard_library() -> str:
+    return sysconfig.get_path("stdlib")
 
 
 def is_installed_at(path: Path) -> bool:

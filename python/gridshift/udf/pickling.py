@@ -219,7 +219,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return operator.call, (cache, value.__wrapped__)
         if isinstance(value, CodeType):  # cloudpickle would drop the file's name from tracebacks.
             self._note_code(value)
-            return marshal.loads, (marshal.dumps(value),)
+            # The first bytes depend on reference counts, and equal trials would not be recognised.
+            return marshal.loads, (marshal.dumps(marshal.loads(marshal.dumps(value))),)
         is_lazy = type(value) is xr.Variable and not value._in_memory
         if is_lazy and self._loads_arrays and value.nbytes <= MAX_LOADED_BYTES:
             return operator.getitem, ((value.compute(),), 0)
