@@ -124,9 +124,7 @@ def main():
     with tempfile.TemporaryDirectory() as work, Cluster(Path(work)) as cluster:
         site = Institute(cluster, Path(work), options.nodes, *node_options, "--settle-time=0s")
         question_s, ratio = cached_question(site, options.repeats), beside_clients(site, options)
-    print(
-        f"medians: a cached question takes {question_s:.2f} s, and the job {ratio:.3f} times as long"
-    )
+    print(f"medians: a question takes {question_s:.2f} s, and the job {ratio:.3f} times as long")
 
 
 if __name__ == "__main__":
