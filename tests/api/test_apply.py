@@ -7,6 +7,7 @@ import time
 import numpy as np
 import pytest
 import xarray as xr
+from xarray import apply_ufunc
 
 import gridshift
 
@@ -181,6 +182,7 @@ def test_a_job_stores_the_functions_attributes(obs, cluster, tmp_path):
         (lambda x: x.resample(time="YS").count(), None),
         (lambda x: xr.apply_ufunc(np.log, x, keep_attrs=True), None),
         (lambda x: x.groupby("time.month").quantile(0.5), "K"),
+        (lambda x: apply_ufunc(np.log, x, keep_attrs=True), None),
         (lambda x: x.coarsen(time=3).var(), None),
         (lambda x: x.weighted(x.step).mean("time"), "K"),
         (lambda x: x.weighted(x.step).sum("time"), None),
@@ -291,6 +293,9 @@ def test_arguments_that_do_not_fit_are_refused(obs):
     for other in (obs.t.isel(lat=slice(3)), LIMITS.isel(lon=slice(None, None, -1))):
         with pytest.raises(gridshift.RequestRefused, match="do not match"):
             gridshift.apply(np.add, obs.t, other, along="time")
+    normal = obs.t.mean("time")
+    with pytest.raises(gridshift.RequestRefused, match="lazy array that is not among its arg"):
+        gridshift.apply(lambda x: x - normal, obs.t, along="time")
     large = gridshift.source("synth://?years=2019&grid=1000x1000").t2m
     with pytest.raises(gridshift.RequestRefused, match="8,760,000,000 elements at once"):
         gridshift.apply(abs, large, along=...)

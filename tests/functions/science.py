@@ -7,6 +7,7 @@ import numpy as np
 import xarray as xr
 import xclim
 from scipy import stats
+from xclim.core.units import units
 from xclim.indicators.atmos import growing_degree_days
 
 import gridshift
@@ -81,6 +82,17 @@ def spells(ds, module):
     if module is xr:
         return count(ds.tas, thresh="8 degC", window=3)
     return gridshift.apply(count, ds.tas, thresh="8 degC", window=3, along="time")
+
+
+def quantities(ds, module):
+    """The function refers to a registry of Pint, as code for MetPy does."""
+
+    def anomaly(tas):
+        return tas - units.Quantity(10, "degC").to("K").magnitude
+
+    if module is xr:
+        return anomaly(ds.tas).drop_attrs()
+    return gridshift.apply(versioned(anomaly, module), ds.tas, along=[])
 
 
 case, source, dest, cluster = sys.argv[1:]

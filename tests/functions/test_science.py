@@ -18,7 +18,7 @@ PYTHON = ROOT / ".tools/science/bin/python"
 
 
 @pytest.mark.parametrize(
-    "case", ["extreme_values", "skewness", "jit", "gufunc", "indices", "spells"]
+    "case", ["extreme_values", "skewness", "jit", "gufunc", "indices", "spells", "quantities"]
 )
 def test_it_equals_xarray_and_resumes(case, new_cluster, tmp_path):
     if not PYTHON.exists():
@@ -37,12 +37,7 @@ def test_it_equals_xarray_and_resumes(case, new_cluster, tmp_path):
         return int(subprocess.check_output(command, env=os.environ | env))
 
     assert sub_shuffles_run() > 0
-    if case in (
-        "jit",
-        "gufunc",
-        "indices",
-        "spells",
-    ):  # These pickle objects that differ in each process.
+    if case not in ("extreme_values", "skewness"):  # The others have a version.
         assert sub_shuffles_run() == 0
 
 

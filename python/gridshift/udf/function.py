@@ -42,6 +42,10 @@ _SHOWN_GLOBALS = 5
 _SETTING_TOLERANCE = 1e-6
 """By how much a result may differ between two processes, since threads add in another order."""
 _SETUP_ADVICE = "Make your settings in gridshift.function(func, setup=FUNCTION)."
+_LAZY_ADVICE = (
+    "it computes a lazy array that is not among its arguments\n"
+    "  Pass that as an argument, by itself or in a list or a dict, or compute it first."
+)
 
 
 class Trial(NamedTuple):
@@ -120,6 +124,8 @@ class Function:
             tried = tried._replace(suspects=suspects)
             kind, _, reason = tried.error.partition("\n")[0].partition(": ")
             if kind == UnsentVariableError.__name__:
+                if pickled.holds_lazy_array:  # Starting an engine reads the environment.
+                    reason = _LAZY_ADVICE
                 raise RequestRefused(f"the function {self.name} cannot run on the nodes: {reason}")
             return tried
         raise RequestRefused(f"a trial of the function {self.name} on stand-in values {problem}")

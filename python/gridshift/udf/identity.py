@@ -22,7 +22,7 @@ import pandas as pd  # type: ignore[import-untyped]
 import xarray as xr
 
 from gridshift.udf.opened_files import LISTING, TIME
-from gridshift.udf.pickling import MAX_LOADED_BYTES, is_sent_by_value
+from gridshift.udf.pickling import MAX_LOADED_BYTES, holders_of_registry, is_sent_by_value
 
 _MAX_HASHED_BYTES = 64 << 20
 _SCALARS = (bool, int, float, complex, str, bytes)
@@ -117,6 +117,8 @@ class _Definition:
         return type(value).__name__, own_class, parts
 
     def _parts(self, value: Any, used_names: Collection[str]) -> Any:
+        if holders_of_registry(value):
+            return None
         match value:
             case list() | tuple():
                 return [self.of(item, used_names) for item in value]

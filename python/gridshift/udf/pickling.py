@@ -25,6 +25,7 @@ import cloudpickle
 import numpy as np
 import xarray as xr
 
+from gridshift.api.variable import Variable
 from gridshift.errors import RequestRefused
 from gridshift.udf import (
     adapters,
@@ -74,6 +75,8 @@ class Pickled(NamedTuple):
     """The random generators of which it has copies."""
     imports: list[str]
     """The installed modules that unpickling imports, and that a node had better import once."""
+    holds_lazy_array: bool
+    """Whether it holds one that is no argument, as a global."""
 
 
 def dumps(
@@ -152,7 +155,8 @@ def _dumps(
     loaded = (name for name in packages.WITH_CONSTANTS if name in sys.modules)
     with_constants = [name for name in loaded if name.partition(".")[0] in imported]
     text = base64.b64encode(zlib.compress(outer)).decode()
-    return Pickled(text, undeclared, with_constants, required, held, first.costly_imports())
+    imports = first.costly_imports()
+    return Pickled(text, undeclared, with_constants, required, held, imports, first.has_lazy_array)
 
 
 def _accessors_among(names: Collection[str]) -> list[tuple[type, str, Any]]:
@@ -177,6 +181,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.names: set[str] = set()
         """The globals and attributes that the user's code names."""
         self.generators: list[Any] = []
+        self.has_lazy_array = False
         self._loads_arrays = loads_arrays
         self._registrations = contextlib.ExitStack()
         self._seen_modules: set[str] = set()
@@ -196,6 +201,10 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         return sorted(names - {"numpy", *["pandas"] * ("xarray" in names)})
 
     def reducer_override(self, value: Any) -> Any:
+        self.has_lazy_array |= type(value) is Variable
+        if holders := holders_of_registry(value):
+            # Each of them adds its units to the registry when it is imported.
+            return getattr, (_Call(operator.getitem, holders, -1), "units")
         if isinstance(value, ModuleType):
             self._note_module(value.__name__)
         elif isinstance(value, np.ufunc):
@@ -279,6 +288,18 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def _is_sent(self, name: str) -> bool:
         module = sys.modules.get(name)
         return module is None or name == "__main__" or module in self._empty_modules
+
+
+def holders_of_registry(value: Any) -> list[ModuleType]:
+    """The installed modules whose `units` is `value`, if that is a registry of Pint.
+
+    `850 * units.hPa` is how MetPy is used, and no registry can be pickled.
+    """
+    kind = type(value)
+    if not (str(kind.__module__).startswith("pint.") and kind.__name__.endswith("Registry")):
+        return []
+    modules = (own for name, own in sys.modules.copy().items() if name.endswith(".units"))
+    return [own for own in modules if vars(own).get("units") is value and not is_sent_by_value(own)]
 
 
 def is_sent_by_value(module: ModuleType) -> bool:

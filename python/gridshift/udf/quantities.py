@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import contextlib
 import functools
+import gc
 import importlib
 import inspect
 import itertools
@@ -74,6 +75,7 @@ def watching(task: Callable[..., Any], *arguments: Any) -> Any:
             elif is_of_xarray and name in _KEEP_UNITS.split():
                 setattr(holder, name, _keeping(method))
     _watch_new_values()
+    _replace_imported_functions()
     return task(*arguments)
 
 
@@ -82,6 +84,17 @@ def _import_modules_of_groups() -> None:
     for package, name in itertools.product(("core", "computation"), _MODULES_OF_GROUPS):
         with contextlib.suppress(ModuleNotFoundError):
             importlib.import_module(f"xarray.{package}.{name}")
+
+
+def _replace_imported_functions() -> None:
+    """Gives the changed functions to code that has said `from xarray import apply_ufunc`."""
+    changed = [vars(xr)[name] for name in _CHANGE_UNITS.split() if name in vars(xr)]
+    by_original = {id(own.__wrapped__): own for own in changed}
+    for names in gc.get_referrers(*(own.__wrapped__ for own in changed)):
+        module = names.get("__name__") if type(names) is dict else None
+        if isinstance(module, str) and not module.startswith("xarray"):
+            found = {name: by_original.get(id(own)) for name, own in names.items()}
+            names.update({name: own for name, own in found.items() if own})
 
 
 def _watch_new_values() -> None:
