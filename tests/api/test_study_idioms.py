@@ -50,6 +50,7 @@ def test_a_lazy_array_selects(store, code):
         "ds.t.loc[{'time': ds.time.dt.month == 1}] = 0",
         "ds.t[...] = 2; ds.t[:0] = 3",
         "ds.t[1] -= 3",
+        "ds['w'] = ds.t * 2; ds.w[0] = 1; ds['u'] += 1; ds.u[1] = 2",
         "ds.t[:, [2, 0]] = ds.u[:, [2, 0]]",
         "ds.t.loc[{'lat': 20}] = ds.u.max('lat')",
         "out = ds.u.sel(time='2002').copy(); out['w'] = 1; out[0] = 5; out[1] = ds.lat",
@@ -119,6 +120,8 @@ def test_xarray_and_numpy_take_a_lazy_argument(store, code):
         ("ds.t.isel(lat=ds.u.argmax('lat')[1:])", "labels along 'time'"),
         ("ds.t[0][1] = 1", "view"),
         ("ds.isel(lat=0).t[1] = 1", "view"),
+        ("x = ds.t * 2; ds['w'] = x; x[0] = 1", "view"),
+        ("ds['w'] = ds.t; ds.w[0] = 1", "view"),
         ("ds.t.T[1] = 1", "view"),
         ("ds.t[ds.u > 1] = 1", "Use where"),
         ("ds.t[:2] = ds.u[2:4]", "different labels"),
@@ -168,6 +171,12 @@ def test_the_dimension_of_the_bounds_can_be_dropped(tmp_path):
     data.to_netcdf(path := tmp_path / "in.nc")
     assert "lat_bnds" in (lazy := gridshift.source(path))
     assert "lat_bnds" not in lazy.drop_dims("bnds").compute().variables
+
+
+def test_attributes_outlast_a_selection_of_columns_and_an_assignment(store):
+    ds = gridshift.source(store)
+    ds.t[0] = 1
+    assert ds.t.isel(lat=ds.u.argmax("lat")).compute().attrs == DS.t.attrs
 
 
 def test_a_number_with_units_of_its_own_ends_the_arrays(store):

@@ -30,6 +30,11 @@ def skewness(ds, _):
     return ds.tas.astype("f8").resample(time="YS").reduce(stats.skew, bias=False)
 
 
+def exponential_window(ds, _):
+    """xarray's own method, which needs numbagg."""
+    return ds.tas.astype("f8").drop_attrs().rolling_exp(time=9).mean()
+
+
 @numba.njit
 def longest_spell(series, limit):
     longest = spell = 0

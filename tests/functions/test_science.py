@@ -18,7 +18,17 @@ PYTHON = ROOT / ".tools/science/bin/python"
 
 
 @pytest.mark.parametrize(
-    "case", ["extreme_values", "skewness", "jit", "gufunc", "indices", "spells", "quantities"]
+    "case",
+    [
+        "extreme_values",
+        "skewness",
+        "exponential_window",
+        "jit",
+        "gufunc",
+        "indices",
+        "spells",
+        "quantities",
+    ],
 )
 def test_it_equals_xarray_and_resumes(case, new_cluster, tmp_path):
     if not PYTHON.exists():

@@ -25,6 +25,9 @@ _Holders = WeakValueDictionary[tuple[int, str], "InPlace"]
 """The Datasets and DataArrays that share a variable, by their `id` and their name for it."""
 VALUES, METADATA = "values", "metadata"
 """What is shared. When a Dataset is updated, xarray copies its metadata, and not its values."""
+MEMORY = "memory"
+"""Also shared after `ds["w"] = x`. Only in xarray would a change of `x[0]` then reach `ds`."""
+_ASPECTS = (VALUES, METADATA, MEMORY)
 
 
 def _in_place(function: Callable[[Any, Any], Any]) -> Callable[..., Any]:
@@ -69,19 +72,24 @@ class InPlace(Computation):
         shared: dict[tuple[str, str], _Holders] = vars(self).setdefault("_holders", {})
         return shared.setdefault((name, aspect), WeakValueDictionary({(id(self), name): self}))
 
-    def _share_with(self, part: HolderT, names: Mapping[str, str] | None = None) -> HolderT:
+    def _share_with(
+        self,
+        part: HolderT,
+        names: Mapping[str, str] | None = None,
+        aspects: Iterable[str] = _ASPECTS,
+    ) -> HolderT:
         """Notes that `part` has some of these variables, and returns it.
 
         `names` has this object's name for each name in `part`. By default it is all, unchanged.
         """
         names = {path: path for path in part._written} if names is None else names
-        for (name, own), aspect in itertools.product(names.items(), (VALUES, METADATA)):
+        for (name, own), aspect in itertools.product(names.items(), aspects):
             holders = self._holders_of(own, aspect)
             vars(part).setdefault("_holders", {})[name, aspect] = holders
             holders[id(part), name] = part
         return part
 
-    def _stop_sharing(self, name: str, aspects: Iterable[str] = (VALUES, METADATA)) -> None:
+    def _stop_sharing(self, name: str, aspects: Iterable[str] = _ASPECTS) -> None:
         for aspect in aspects:
             del self._holders_of(name, aspect)[id(self), name], vars(self)["_holders"][name, aspect]
 

@@ -129,7 +129,7 @@ class LazyIndexers(Dropping):
             if dim not in variable.dims:
                 return variable
             chosen = chosen_of(whole[name] if self._in_xarray is xr.Dataset else whole)._operand("")
-            return with_attributes_of(chosen, variable, templates[name].attrs)
+            return with_attributes_of(chosen.without_attributes(), variable, templates[name].attrs)
 
         lazy_coordinates = {
             key: chosen_of(whole[key].reset_coords(drop=True)).assign_attrs(own.attrs)

@@ -19,7 +19,7 @@ from typing import TYPE_CHECKING, Any, Literal, cast
 import xarray as xr
 
 from gridshift.api import joins, views
-from gridshift.api.in_place import METADATA, VALUES
+from gridshift.api.in_place import MEMORY, METADATA, VALUES
 from gridshift.api.indexers import as_names
 from gridshift.api.logical_plan import with_all_inputs
 from gridshift.api.reductions import is_false
@@ -135,7 +135,9 @@ class Updating(DatasetShorthands):
             updated = updated.assign_coords({name: other[name] for name in lacking})
         self._become(updated)
         for name in self._written:
-            self._stop_sharing(name, [VALUES, METADATA] if name in given else [METADATA])
+            self._stop_sharing(name, [VALUES, METADATA, MEMORY] if name in given else [METADATA])
+            if isinstance(array := given.get(name), Shorthands):
+                array._share_with(self, {name: next(iter(array._written))}, [MEMORY])
 
     def __setitem__(self: Any, key: Any, value: Any) -> None:
         if isinstance(key, list) and isinstance(value, Updating | xr.Dataset):

@@ -10,8 +10,10 @@ from typing import Any, Self
 import numpy as np
 
 from gridshift.api.assignment import Assignment
+from gridshift.api.in_place import MEMORY, VALUES
 from gridshift.api.parts import is_view, with_part_replaced
 from gridshift.api.schema import ArraySchema
+from gridshift.api.units import QUANTITY, without
 from gridshift.api.views import refuse_change
 from gridshift.boundary import library_callers
 from gridshift.errors import RequestRefused
@@ -119,7 +121,8 @@ class ArrayValues(Values, ArraySchema):
     def _assign_part(self, selection: str, key: Any, value: Any) -> None:
         """Changes in place the part that xarray's method `selection` would keep for `key`."""
         ((name, variable),) = self._variables.items()
-        if self._is_coordinate or (is_view(variable.node) and not self._is_copy):
+        is_assigned = {*self._holders_of(name, MEMORY)} - {*self._holders_of(name, VALUES)}
+        if self._is_coordinate or is_assigned or (is_view(variable.node) and not self._is_copy):
             raise RequestRefused(
                 "this array is a view of another, which a change in place would not reach\n"
                 "  Change the other one, or take this one's copy() first."
@@ -129,7 +132,7 @@ class ArrayValues(Values, ArraySchema):
             raise RequestRefused("a lazy array cannot say what to change in place\n  Use where.")
         select = operator.methodcaller(selection, indexers)
         changed = with_part_replaced(self._meeting(*indexers.values()), select, value)
-        self._change({name: changed._operand(name)})
+        self._change({name: changed.assign_attrs(without(QUANTITY, self.attrs))._operand(name)})
 
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> np.ndarray:
         """The computed values, for libraries such as SciPy and Matplotlib (journal 4600)."""
