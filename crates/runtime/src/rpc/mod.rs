@@ -16,7 +16,7 @@ use crate::{Host, NodeId};
 
 /// The version of all messages between clients, nodes and subprocesses, and of the layout of frames
 /// and of the data in them. Only equal versions talk to each other (journal 046).
-pub const PROTOCOL_VERSION: u32 = 85;
+pub const PROTOCOL_VERSION: u32 = 86;
 
 /// A request that one process sends to another.
 ///

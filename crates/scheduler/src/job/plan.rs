@@ -12,7 +12,7 @@ use gridshift_shuffle::{StageArrays, Task, TaskPlan, Upstream};
 use gridshift_storage::{Claim, Location, RecentSince, StoreId, StoreProvider};
 
 /// Covers the encoded plan in a job's record. A job with another version fails.
-pub const PLAN_FORMAT: u32 = 37;
+pub const PLAN_FORMAT: u32 = 38;
 /// An encoded plan begins with the version of its format, and the seconds of its settle margin.
 const HEADER_BYTES: usize = size_of::<u32>() + size_of::<u64>();
 
