@@ -74,6 +74,9 @@ Then run `python journal/index.py`.
 - [3884](3884-one-call-of-a-function-is-in-one-stage.md) One call of a function is computed in one stage
 - [4130](4130-stripes.md) Clipped inputs and stripes
 - [4134](4134-a-copy-in-series.md) A copy in series, and what `auto` means
+- [4460](4460-operands-are-reduced-without-being-broadcast.md) Operands are reduced without being broadcast
+- [4480](4480-keys-of-groups-as-data.md) Keys of groups as data
+- [4481](4481-lazy-and-large-coordinates.md) Lazy and large coordinates
 
 ## Selections, labels and coordinates
 
@@ -107,6 +110,7 @@ Then run `python journal/index.py`.
 - [1622](1622-regridding-weights.md) Which weights `regrid` computes
 - [2001](2001-powers-and-rolling-extremes.md) Powers, exponentials and rolling extremes in vector loops
 - [2023](2023-weights-along-regions.md) Weights along a dimension of regions are sparse
+- [4461](4461-the-loads-and-stores-of-expressions-were-scalar.md) The loads and stores of expressions were scalar
 
 **Measurements and checks**
 
@@ -126,6 +130,13 @@ Then run `python journal/index.py`.
 - [2021](2021-regridding-starts-without-xarray.md) `--regrid` starts without xarray
 - [2130](2130-a-large-answer-over-several-sockets.md) A large answer is striped over several sockets
 - [3860](3860-false-keywords-were-ignored.md) Keywords that were false were ignored
+- [4440](4440-xarray-does-the-bookkeeping.md) xarray does the bookkeeping, on a stand-in
+- [4441](4441-dropna-is-checked-by-its-job.md) The job checks the mask that `dropna` has computed
+- [4442](4442-members-of-groups.md) `map` over groups, and seasons
+- [4443](4443-short-tracebacks.md) A refusal shows only the user's frames
+- [4444](4444-which-steps-keep-units.md) Which steps keep `units`
+- [4540](4540-a-location-knows-its-engine.md) A location knows its engine
+- [4541](4541-a-remote-call-is-repeated.md) A remote call is repeated until a node has answered it
 
 **Measurements and checks**
 
@@ -148,6 +159,12 @@ Then run `python journal/index.py`.
 - [4020](4020-all-outputs-of-a-call-are-one-operator.md) All outputs of one call are one operator
 - [4021](4021-listings-programs-and-the-network.md) The watch on a function's reads covers listings, programs and the network
 - [4264](4264-what-else-a-function-depends-on.md) Settings of the standard library, tested files, and random outputs
+- [4400](4400-a-trial-gives-the-template.md) `apply` finds its template in a trial, and checks every block against it
+- [4401](4401-less-common-packages-need-no-setup.md) A less common package is compared, and needs no `setup=`
+- [4402](4402-the-fixed-costs-of-xclim.md) The fixed costs of xclim and xsdba
+- [4420](4420-arguments-lie-along-one-axis.md) A function's arguments lie one after another along one axis
+- [4421](4421-methods-of-xarray-on-tiles.md) A method that the engine lacks runs as xarray's own
+- [4422](4422-a-fork-server-for-imports.md) A node imports once, and forks
 
 **Measurements and checks**
 
@@ -312,6 +329,7 @@ Then run `python journal/index.py`.
 - [2122](2122-first-batches-and-one-early-miss.md) Every member gets its first batches, and one early miss of the bounds restarts all shards
 - [4131](4131-small-gangs.md) Small gangs for stripes
 - [4222](4222-what-the-slowest-requests-wait-for.md) What the slowest requests of a busy day wait for
+- [4521](4521-temporary-results-of-remote-clients.md) Temporary results of remote clients
 
 **Measurements and checks**
 
@@ -349,6 +367,7 @@ Then run `python journal/index.py`.
 - [4220](4220-one-object-answers-for-an-archive.md) One object answers for an archive, and other checks of access take turns
 - [4221](4221-lookups-that-begin-after-the-call-are-shared.md) Lookups of versions are shared, if they begin after the call
 - [4310](4310-what-a-tester-found-in-stripes-and-shared-checks.md) What a tester found in stripes and in shared checks of access
+- [4560](4560-a-region-still-precomputes-the-globe.md) A region of small chunks still precomputes the globe
 
 ## Sources that change, resuming and upgrades
 
@@ -389,6 +408,7 @@ Then run `python journal/index.py`.
 - [4170](4170-the-round-trips-of-a-first-run.md) A first run makes 40 round trips in a row, and not 78
 - [4261](4261-a-contested-head-is-moved-aside.md) A contested head is moved aside, and the log tells whose a commit is
 - [4320](4320-trying-to-lose-data-with-overlapped-and-repeated-writes.md) Trying to lose data with overlapped and repeated writes
+- [4520](4520-reading-results-over-https.md) Reading results over HTTPS
 
 **Measurements and checks**
 
@@ -434,6 +454,7 @@ Then run `python journal/index.py`.
 - [3923](3923-an-overwrite-repeated-after-sigterm.md) An overwrite that is repeated just after SIGTERM
 - [3924](3924-a-receipt-for-each-aborted-marker.md) An aborted marker gets a receipt
 - [4150](4150-a-writer-revokes-a-late-tombstone.md) A writer revokes the tombstone of a killed deletion
+- [4522](4522-overwrites-without-a-client.md) Overwrites without a client
 
 **Measurements and checks**
 
@@ -509,6 +530,8 @@ Then run `python journal/index.py`.
 - [1646](1646-aws-profiles-locks-and-stat.md) AWS profiles, locks and `stat`
 - [3902](3902-three-refusals-for-privacy.md) Three leaks became refusals
 - [3920](3920-credentials-are-renewed-under-open-clients.md) Credentials are renewed under open clients
+- [4500](4500-an-https-api-on-the-nodes.md) An HTTPS API on the nodes, with the token's rights and no others
+- [4501](4501-limits-of-the-https-api.md) The HTTPS API counts calls by user, and paces queries by processor time
 
 ## Running and watching a cluster
 

@@ -50,6 +50,7 @@ CALLS = [
     "ds.n.cumprod(['lon', 'time']).isel(lat=2)",
     "ds.gappy.cumsum('time', skipna=False)",
     "ds.t.isel(time=0).cumsum()",
+    "ds.t.cumsum(['time'])",
     "ds[['gappy', 'height']].prod('time', min_count=25)",
     "ds.t.cumulative_integrate('time', 'D')",
     "ds[['t', 'height']].cumulative_integrate('day')",

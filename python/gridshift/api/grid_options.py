@@ -183,7 +183,7 @@ def _show_warning(message: Warning | str, *_: Any, **__: Any) -> None:
 
 def main() -> None:
     warnings.simplefilter("ignore")
-    warnings.filterwarnings("default", category=UserWarning, module=r"gridshift\.")
+    warnings.filterwarnings("default", category=UserWarning, module=r"gridshift\.|__main__")
     warnings.showwarning = _show_warning
     try:
         print(with_weights(json.load(sys.stdin)))

@@ -148,8 +148,10 @@ def coordinates_of(template: xr.DataArray | xr.Dataset, owner: Any) -> xr.Coordi
             LiveDict(shown, functools.partial(change, part) if name in known else refuse_change)
             for part, shown in (("attrs", labels.attrs), ("encoding", settings))
         )
-        # Asking for the values of a lazy coordinate would compute it.
-        if not isinstance(variable, xr.IndexVariable) and variable._in_memory:
+        # Asking for the values of a lazy coordinate would compute it. But xarray takes objects for
+        # dates only once they are loaded.
+        is_loaded = variable._in_memory or variable.dtype.hasobject
+        if not isinstance(variable, xr.IndexVariable) and is_loaded:
             variable.data = _view(variable.values)
     return coordinates
 
