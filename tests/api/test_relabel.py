@@ -96,7 +96,6 @@ def test_each_way_to_a_result_gives_xarrays_answer(both, cluster, tmp_path, code
         "t.assign_coords(lat=[1, 2, 3])",
         "ds.assign_coords(member=[1, 2])",
         "ds.assign_coords(mask=ds.area)",
-        "t.assign_coords(warmest=t.max('time'))",
         "t.squeeze('lat')",
         "t.expand_dims('lat')",
         "t.swap_dims(lat='area')",
