@@ -42,7 +42,7 @@ xarray has three answers. For a group without elements, and for one whose values
 | flox, bins in memory | NaN, NaN | NaN, 0 |
 | flox, a key in Dask | NaN, NaN | 0, 0 |
 
-A key in memory keeps the first, as before. A lazy key has the last: telling the two kinds of group apart would take a second count.
+A key in memory keeps the first, as before. A lazy key has the last: telling the two kinds of group apart would take a second count. That was wrong, and journal 4650 undid it.
 
 ## What went wrong
 

@@ -240,6 +240,17 @@ def test_an_update_gives_the_groups_of_the_changed_key(both, cluster, tmp_path):
         np.testing.assert_array_equal(stored.x, expected)
 
 
+def test_an_append_extends_one_lazy_coordinate_and_compares_another(both, cluster, tmp_path):
+    ds, known, dest = both.lazy["ds"], both.eager["ds"], tmp_path / "out.zarr"
+    x, options = ds.x.assign_coords(z=ds.zone, p=ds.phase), {"cluster": cluster.location}
+    x[:22].to_zarr(dest, **options)
+    with pytest.raises(gridshift.RequestRefused, match="z has other values"):
+        x.assign_coords(z=ds.zone + 1)[22:].to_zarr(dest, append_dim="time", **options)
+    x[22:].to_zarr(dest, append_dim="time", **options)
+    expected = known.x.assign_coords(z=known.zone, p=known.phase)
+    xr.testing.assert_equal(xr.open_zarr(dest).x, expected)
+
+
 def test_a_large_coordinate_is_sent_only_if_it_is_stored(both, all_is_large, cluster, tmp_path):
     x = both.lazy["ds"].x.assign_coords(z=both.eager["ds"].zone.variable)
     plan, _ = x.mean("lon")._split({})
@@ -264,6 +275,10 @@ def test_a_large_coordinate_is_sent_only_if_it_is_stored(both, all_is_large, clu
         ("ds.x.groupby(ds.zone[::-1]).mean().compute()", "lat"),
         ("ds.x.groupby(ds.zone).mean('time')", "include one of"),
         ("ds.x.groupby(ds.zone).median('lat')", "all of the key's dimensions"),
+        (
+            "lib.Dataset({'x': ds.x.assign_coords(zone=ds.zone + 1), 'wet': stored}).compute()",
+            "disagree about",
+        ),
         ("ds.x.groupby(ds.zone) - 1", "can only be reduced"),
         ("ds.x.groupby_bins(ds.wet, [0, 9]).agg(['sum', 'max'])", "one reduction at a time"),
     ],

@@ -267,6 +267,25 @@ def of_all(variables: Collection[Variable]) -> dict[str, tuple[Variable, Carried
     return found
 
 
+def check_agree(variables: Mapping[str, Variable], parts: Mapping[str, xr.Dataset]) -> None:
+    """Refuses `variables` of one group, with these templates, if one carries a coordinate of which
+    another has other values. The group can hold only one."""
+    for name, (_, ours) in of_all(variables.values()).items():
+        for path, variable in variables.items():
+            if (theirs := of_all([variable]).get(name)) is None:
+                planned = parts[path].coords.variables.get(name)
+                agree = planned is None or ours.equals(planned)
+            elif ours.in_memory is None:  # Lazy ones are told apart by their origin.
+                agree = ours.history[0] == theirs[1].history[0]
+            else:
+                agree = _are_equal(ours, theirs[1])
+            if not agree:
+                raise RequestRefused(
+                    f"the variables disagree about the lazy or large coordinate {name}\n"
+                    f"  Leave it out of all but one of them, with drop_vars({name!r})."
+                )
+
+
 def outputs_of(variables: Collection[Variable], only_unknown: bool) -> dict[str, Node]:
     """The nodes that give the coordinates of `variables`, or only of those not in memory."""
     outputs = {}

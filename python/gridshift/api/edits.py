@@ -16,6 +16,7 @@ from typing import Any
 import xarray as xr
 
 from gridshift import stores
+from gridshift.api import carried
 from gridshift.api.lazy_files import place_holding
 from gridshift.api.logical_plan import with_all_inputs
 from gridshift.api.origins import origin_of
@@ -151,6 +152,7 @@ def _new_data(
         lazy._source + plan,
         requested,
         planned,
+        carried.of_all(lazy._written.values()).keys(),
         compute,
         reads_target,
         changes_input,

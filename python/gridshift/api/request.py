@@ -223,6 +223,10 @@ class Request(Schema):
                     f"{min(nodes)} is a lazy or large coordinate of variables with different labels"
                     "\n  Align them, or put them in the groups of a DataTree."
                 )
+            if nodes and paths[1:]:
+                carried.check_agree(
+                    {path: self._written[path] for path in paths}, self._describe().parts
+                )
         return outputs
 
     def _have_same_labels(self, paths: Collection[str]) -> bool:

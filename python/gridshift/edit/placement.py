@@ -32,11 +32,15 @@ class Placement:
 
 
 def place(
-    edit: Edit, new: xr.Dataset, requested: Collection[str], old: xr.Dataset, is_computed: bool
+    edit: Edit,
+    new: xr.Dataset,
+    requested: Collection[str],
+    old: xr.Dataset,
+    pending: Collection[str] | None,
 ) -> Placement:
     """Places `new` in `old`. Its other variables accompany those that were `requested`.
 
-    Until `new` `is_computed`, only its coordinates have values.
+    `pending` is None once `new` is computed. Until then only its other coordinates have values.
     """
     region = region_of(edit, new, old)
     in_part = {
@@ -58,7 +62,7 @@ def place(
     skipped |= counts - {count for name in values - skipped for count in counts_of(new, name)}
     for name in (name for name in shared if name not in skipped):
         check_attributes(name, new.variables[name], old.variables[name])
-        if name in written or not (is_computed or name not in {*requested, *counts}):
+        if name in written or (pending is not None and name in {*requested, *counts, *pending}):
             continue
         if not has_same_values(new.variables[name], old.variables[name], region):
             raise RequestRefused(

@@ -62,6 +62,8 @@ class NewData:
     variables: Collection[str]
     planned: Mapping[str, bytes]
     """The metadata and coordinates of its result."""
+    computed_coordinates: Collection[str]
+    """The lazy and large coordinates, whose values are not among those that are `planned`."""
     compute: Callable[[], contextlib.AbstractContextManager[str]]
     """Runs the job, and gives the location of its result, which is removed afterwards."""
     reads_target: bool
@@ -333,7 +335,8 @@ def _place(
     old = Opened.any_store(target.group() if through is None else through)
     new = new.named_like(old, data.variables)
     is_computed = through is not None
-    placement = place(edit, new.decoded, data.variables, old.decoded, is_computed=is_computed)
+    pending = None if is_computed else data.computed_coordinates
+    placement = place(edit, new.decoded, data.variables, old.decoded, pending)
     check_fits(placement, new, old, edit.append_dim)
     if not edit.same_units:
         written, region = placement.written, placement.region
