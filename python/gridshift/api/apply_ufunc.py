@@ -5,6 +5,7 @@ from __future__ import annotations
 import functools
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
+from types import FunctionType
 from typing import Any, Literal
 
 import numpy as np
@@ -116,7 +117,9 @@ class _Signature:
 
     def func(self) -> Callable[..., Any]:
         """The function with its keywords, which loops over the cells if it is to be vectorized."""
-        func = functools.partial(adapters.call_on_copies, self.udf.func, dict(self.kwargs))
+        func = self.udf.func
+        if self.kwargs or not isinstance(func, FunctionType):  # Otherwise there is nothing to copy.
+            func = functools.partial(adapters.call_on_copies, func, dict(self.kwargs))
         if not self.vectorize:
             return func
         numbers: dict[tuple[str, int], int] = {}

@@ -20,6 +20,8 @@ import numpy as np
 Region = Mapping[str, slice]
 Dims = Sequence[str]
 GENERATORS = np.random.Generator, np.random.RandomState, np.random.BitGenerator, random.Random
+_PLAIN_RESULTS = frozenset([float, int, bool, np.float64, np.float32, np.ndarray])
+"""What `numpy.vectorize` takes as it is. Looking closer can cost more than a small function."""
 
 
 def located(
@@ -151,6 +153,8 @@ def vectorized(
 
     def call(*cell: Any) -> Any:
         returned = func(*cell)
+        if dtypes and type(returned) in _PLAIN_RESULTS:
+            return returned
         each = returned if isinstance(returned, tuple) else [returned]
         results = [*map(_of_cell, each, itertools.chain(dtypes or [], itertools.repeat(float)))]
         for seen, result in zip(returned_types, results, strict=False):

@@ -91,7 +91,7 @@ def with_required(names: Collection[str]) -> set[str]:
     waiting: list[importlib.metadata.Distribution]
     waiting, found = [*map(importlib.metadata.Distribution.at, folders)], set(names)
     while waiting:
-        for requirement in waiting.pop().requires or ():
+        for requirement in _requirements_of(waiting.pop()):
             needed = re.split(r"[^\w.-]", requirement)[0]
             name = needed.lower().replace("-", "_").replace("scikit_learn", "sklearn")
             if name and name not in found and "extra" not in requirement.partition(";")[2]:
@@ -99,6 +99,13 @@ def with_required(names: Collection[str]) -> set[str]:
                     waiting.append(importlib.metadata.distribution(needed))
                     found.add(name)
     return found
+
+
+def _requirements_of(distribution: importlib.metadata.Distribution) -> list[str]:
+    """Its `requires`, without the time that parsing all its metadata as an email takes."""
+    if (text := distribution.read_text("METADATA")) is None:
+        return distribution.requires or []
+    return re.findall(r"(?im)^Requires-Dist:\s*(.*)$", text.partition("\n\n")[0])
 
 
 def unfamiliar(names: Collection[str]) -> list[str]:
