@@ -29,6 +29,7 @@ The cost is that such a sum stores no `NAME_count`, which would count the missin
 | A variable that was taken out of a Dataset lacked the others' carried coordinates. | They are shared as planned ones are. |
 | No append took a carried coordinate that lacks the appended dimension. | The check before the job compared values that the job had yet to write. The check after it remains. |
 | `set_index` refused large levels. | The planner makes the index, so they are sent after all. |
+| In an empty bin of a lazy key, a variable without the key's dimensions had a value. | It is masked by a count of the key. |
 | `cumsum()` of a histogram raised a `TypeError`. | Intervals were sent with xarray's method. |
 | `any`, `all` and `count` by a lazy key were floats. | If the labels were found in the key, no group is empty, and they have xarray's types. |
 

@@ -88,6 +88,8 @@ def assert_identical(both, code):
         ),
         "(ds.x > 280).groupby_bins(ds.wet, [0, 80, 99]).sum()",
         "ds.x.groupby_bins(ds.wet, [0, 40, 80]).count().cumsum()",
+        "ds[['x', 'phase']].groupby_bins(ds.zone, [0, 1, 5, 10]).max()",
+        "ds.x.groupby(ds.phase).fillna(ds.x.groupby(ds.phase).max())",
         "~(ds.x > 270).groupby(ds.phase).all()",
         "ds.x.groupby(ds.phase) - ds.x.groupby(ds.phase).mean()",
     ],

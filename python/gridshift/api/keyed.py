@@ -90,6 +90,16 @@ class Keyed(Grouped, Elementwise):
             )
 
     def _apply(self, function: str, operands: Sequence[Any], *args: Any, **kwargs: Any) -> Any:
+        array, operands = self._ungrouped(operands)
+        return array._apply(function, operands, *args, **kwargs)
+
+    def fillna(self, value: Any) -> Any:
+        """The elements, with their group's `value` in place of NaN."""
+        array, (looked_up,) = self._ungrouped([value])
+        return array.fillna(looked_up)
+
+    def _ungrouped(self, operands: Sequence[Any]) -> tuple[Any, list[Any]]:
+        """The array, and each of `operands` with a value for each of its elements."""
         key, *others = self._keys
         if others or key.is_binned or ((key := key.fetched()).numbers < 0).any():
             raise RequestRefused(
@@ -98,8 +108,7 @@ class Keyed(Grouped, Elementwise):
             )
         self._array._check_has_labels_of(key.numbers)
         array = self._array._pinned(self._dims)
-        operands = [array if own is self else self._looked_up(own, key) for own in operands]
-        return array._apply(function, operands, *args, **kwargs)
+        return array, [array if own is self else self._looked_up(own, key) for own in operands]
 
     def _looked_up(self, operand: Any, key: Key) -> Any:
         """The value of `operand` for the group of each element. A sparse matrix picks it."""
@@ -245,6 +254,10 @@ class Keyed(Grouped, Elementwise):
             if not {*variable.dims} & {*self._dims} and not how.functions[1:]:
                 reduced = static_variables.along_own_dims(variable, how, array._template)
                 reduced = reduced.expanded(name, size)
+                if is_whole and has_elements is None and not keeps_types:
+                    count = Aggregate([{"name": "count"}], self._dims)
+                    elements = _by_numbers(numbers, numbers, count, (name, size))
+                    reduced = _masked(reduced, call("greater", [elements, 0]))
             else:
                 by_numbers = _nan_if_empty if has_elements is None else _by_numbers
                 reduced = by_numbers(variable, numbers, how, (name, size))
