@@ -38,7 +38,9 @@ def test_it_equals_xarray_and_resumes(case, new_cluster, tmp_path):
     about = {"units": "K", "standard_name": "air_temperature", "cell_methods": "time: mean"}
     tas = (("time", "lat", "lon"), values, about, {"chunks": (10, 5, 7)})
     xr.Dataset({"tas": tas}, {"time": days}).to_zarr(tmp_path / "in", zarr_format=2)
-    cluster = new_cluster(2, "--memory=2GiB")
+    # xarray's own methods run in the nodes' Python.
+    of_nodes = {"GRIDSHIFT_PYTHON": str(PYTHON)} if case == "exponential_window" else {}
+    cluster = new_cluster(2, "--memory=2GiB", env=of_nodes)
 
     def sub_shuffles_run() -> int:
         script = Path(__file__).with_name("science.py")

@@ -160,6 +160,10 @@ def without_faults(x, code, inputs, scope):
     found = re.match(r"v\d+\.groupby\('(\w+)'\)\.(?!cumsum)", code)
     if found and (dim := found[1]) in inputs[0].x.indexes:
         # It sorts the labels, and leaves the other coordinates along them in their old order.
+        if code.count(".groupby(") > 1 and not inputs[0].x.indexes[dim].is_monotonic_increasing:
+            along = [name for name, own in inputs[0].x.coords.items() if dim in own.dims]
+            if along != [dim]:
+                raise ValueError("in arithmetic they then conflict, and it drops them")
         is_moved = not x.indexes[dim].equals(inputs[0].x.indexes[dim])
         return x.drop_vars(
             [name for name in x.coords if name != dim and dim in x[name].dims] * is_moved
