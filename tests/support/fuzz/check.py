@@ -263,6 +263,18 @@ def results(program, paths, route, options, home):
     return got if route is by_one_job else {program[-1].name: got}
 
 
+def on_small_nodes(program, route, home, paths, budget):
+    """The results within `budget`, or within the memory that its refusal asks for.
+
+    A method that runs as xarray's own needs a Python process, which the budget has no room for.
+    """
+    try:
+        return results(program, paths, route, budget, home)
+    except gridshift.ClusterTooSmall as error:
+        asked = {**budget, "memory": error.failure.min_memory_bytes}
+        return results(program, paths, route, asked, home)
+
+
 def bits(got):
     each = [own for result in got.values() for own in arrays(result).values()]
     return [(own.dtype, own.values.tobytes()) for own in each if own.dtype != object]
@@ -296,7 +308,7 @@ def check(program, paths, route, options, home, again=None):
         for value in (own for own in program if own.name in got):
             compare(got[value.name], value, program, route)
         if again:
-            if bits(got) != bits(results(program, again[0], route, again[1], home)):
+            if bits(got) != bits(on_small_nodes(program, route, home, *again)):
                 raise Finding("bits", f"other chunks and {again[1]} give other bits")
             return "same twice", ""
         return "same", ""
