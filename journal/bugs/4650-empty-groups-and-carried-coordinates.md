@@ -33,6 +33,10 @@ The cost is that such a sum stores no `NAME_count`, which would count the missin
 | `cumsum()` of a histogram raised a `TypeError`. | Intervals were sent with xarray's method. |
 | `any`, `all` and `count` by a lazy key were floats. | If the labels were found in the key, no group is empty, and they have xarray's types. |
 
+## Left open
+
+A median lists its groups' elements in the plan. With 30 scattered groups, 500,000 cells fit and a million do not; one random program failed at 469,000. The manual had promised 4 million, which compact regions may reach.
+
 ## What held
 
 - Twelve requests on 13 million elements had the same bytes in memory and on two nodes of 400 MiB, from maps and from series, and no node passed its memory. The anomalies from a raster's groups, read from series, were refused there: they asked for 702 MiB.
