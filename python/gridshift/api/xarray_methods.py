@@ -17,6 +17,7 @@ from typing import Any
 import numpy as np
 import xarray as xr
 
+from gridshift import engine
 from gridshift.api.function_call import Arguments, FunctionCall, template
 from gridshift.api.operands import literal
 from gridshift.api.reductions import missing_attribute
@@ -89,7 +90,7 @@ def _on_tiles(array: Any, steps: Sequence[Step]) -> Any:
     from gridshift.api.dataset import DataArray, Dataset
 
     call = _Call(array, steps)
-    result = _tried(call.sample, steps, call.versions)
+    result = call.tried(call.sample)
     templates = {key: call.full_size(own) for key, own in arrays_of(result).items()}
     variables: dict[Hashable, Variable] = {}
     for name in arrays_of(call.sample):
@@ -119,7 +120,7 @@ class _Call:
                 f"cannot run xarray's {self.name} on tiles: {error}\n"
                 "  Compute a lazy argument first, or call the method inside gridshift.apply."
             ) from None
-        self.versions = methods.versions(self._method)
+        self.versions = self._versions_at(engine.of(array._source))
         self._whole, operands = array._template(), [*_xarray_objects_in(self._given)]
         sizes = self._whole.sizes
         self._along = self._dimensions(operands) | {dim for dim in sizes if sizes[dim] == 1}
@@ -133,6 +134,28 @@ class _Call:
             for name, own in every
             if own.ndim and {*own.dims} <= self._along and _can_be_sent(self._whole, name)
         }
+
+    def _versions_at(self, runner: engine.Engine) -> dict[str, str]:
+        """The libraries that will compute the numbers. A remote cluster uses its own."""
+        if not runner.is_remote:
+            return methods.versions(self._method)
+        theirs = runner.ask("libraries")
+        if lacking := [name for name in methods.ALWAYS_USED if name not in theirs]:
+            raise RequestRefused(
+                f"{self.name} needs {lacking[0]} on the nodes of {runner}\n"
+                "  Its operator can install that, or set GRIDSHIFT_PYTHON to a Python that has it."
+            )
+        return {name: theirs[name] for name in methods.libraries_of(self._method) if name in theirs}
+
+    def tried(self, sample: Any) -> Any:
+        """What the method makes of `sample`, with those of the nodes' libraries that are here."""
+        shared = self.versions.keys() & methods.versions(self._method)
+        try:
+            return _tried(sample, self._steps, shared)
+        except RequestRefused as refusal:
+            for name in sorted({*self._method.libraries.split()} - shared):
+                refusal.add_note(f"  It may need {name}, both here and on the nodes.")
+            raise
 
     def _dimensions(self, operands: Sequence[xr.DataArray | xr.Variable]) -> set[Hashable]:
         """Those that the arguments name, and those along which an argument lies."""
@@ -187,7 +210,7 @@ class _Call:
         sample, lazy = self.sample, self._array
         if name is not None:
             sample, lazy = sample.drop_vars(sample.data_vars.keys() - {name}), lazy[name]
-        made, variables = arrays_of(_tried(sample, self._steps, self.versions)), {}
+        made, variables = arrays_of(result := self.tried(sample)), {}
         cell = arrays_of(sample)[name]
         cut = self._cut.keys() & cell.dims
         for key in [key for key, own in made.items() if not cut <= {*own.dims}]:
@@ -207,6 +230,9 @@ class _Call:
             "dims": cell.dims,
             "along": [dim for dim in cell.dims if dim in self._along],
             "coordinates": methods.encoded(self._labels),
+            "bins": methods.encoded(
+                {dim: result[dim].values for dim in self._given.get("indexer") or ()}
+            ),
             "over": [dim for dim in cell.dims if dim not in call.kept],
             "outputs": [
                 (key, [dim for dim in templates[key].dims if dim not in call.kept]) for key in made

@@ -92,6 +92,8 @@ class RemoteEngine(Engine):
     ) -> Report:
         if query == "reductions":
             return self.greeting
+        if query == "libraries":
+            return self._call("GET", query)
         parsed = None if plan is None else json.loads(plan)
         lacks_values = parsed is not None and plans.drop_values(parsed)
         given = {name: value for name, value in options.items() if value not in (None, False)}

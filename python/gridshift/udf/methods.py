@@ -87,7 +87,7 @@ METHODS = {
 }
 """By the names of the calls, of which each but the first is a method of what the last returns."""
 
-_ALWAYS_USED = ("xarray", "numpy", "pandas")
+ALWAYS_USED = ("xarray", "numpy", "pandas")
 _ACCELERATORS = ("bottleneck", "flox", "numbagg")
 _EPOCH = "microseconds since 1970-01-01"
 
@@ -104,10 +104,15 @@ def method_of(steps: Sequence[Step]) -> Method:
     return method
 
 
+def libraries_of(method: Method) -> list[str]:
+    """The libraries that `method` may use."""
+    return [*ALWAYS_USED, *method.libraries.split()]
+
+
 def versions(method: Method) -> dict[str, str]:
     """The version of each library that `method` may use, as far as this Python has it."""
     found = {}
-    for name in (*_ALWAYS_USED, *method.libraries.split()):
+    for name in libraries_of(method):
         try:
             found[name] = importlib.metadata.version(name)
         except importlib.metadata.PackageNotFoundError:
@@ -138,7 +143,8 @@ def load(text: str) -> Callable[..., list[np.ndarray]]:
                 "GRIDSHIFT_PYTHON for the nodes to a Python that has it."
             )
     labels = xr.Coordinates(decoded(call["coordinates"]))
-    return functools.partial(_on_block, call=call, steps=steps, labels=labels)
+    bins = decoded(call["bins"])
+    return functools.partial(_on_block, call=call, steps=steps, labels=labels, bins=bins)
 
 
 def _on_block(
@@ -148,10 +154,14 @@ def _on_block(
     call: Mapping[str, Any],
     steps: Sequence[Step],
     labels: xr.Coordinates,
+    bins: Mapping[str, np.ndarray],
 ) -> list[np.ndarray]:
     """`call` has the `dims` of the argument, those that the method works `along`, and its
     `variable`, which is None for a DataArray. Each of its `outputs` has such a name too, and its
-    new dimensions. They keep all dimensions but those in `over`."""
+    new dimensions. They keep all dimensions but those in `over`.
+
+    `bins` are the labels that a `resample` gave on the client, whose libraries may be others.
+    """
     block = xr.Variable([*region], arguments[0])
     block = block.isel(dict.fromkeys(region.keys() - call["dims"], 0)).transpose(*call["dims"])
     kept, variable = [dim for dim in region if dim not in call["over"]], call["variable"]
@@ -159,6 +169,11 @@ def _on_block(
     def results_of(values: xr.Variable) -> list[np.ndarray]:
         given = xr.Dataset({variable: values}, labels) if variable else xr.DataArray(values, labels)
         result = called(given, steps, call["versions"])
+        if not all(np.array_equal(result[dim].values, own) for dim, own in bins.items()):
+            raise ValueError(
+                "the nodes' libraries resample to other dates than yours. Install theirs: "
+                + " ".join(map("==".join, call["versions"].items()))
+            )
         return [
             (result[name] if name else result).variable.set_dims([*new, *kept]).values
             for name, new in call["outputs"]

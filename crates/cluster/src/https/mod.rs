@@ -16,6 +16,7 @@ mod call;
 #[cfg(test)]
 mod fuzz;
 mod jobs;
+mod libraries;
 mod limits;
 mod listener;
 mod pacing;
@@ -40,6 +41,7 @@ use serde_json::json;
 pub use self::port::SharedPort;
 use self::{
     call::{COPIES_OF_A_BODY, Call},
+    libraries::Libraries,
     limits::{Admission, Connection, Limits},
     query_runner::QueryRunner,
     response::{Rejection, Response},
@@ -75,6 +77,7 @@ pub(crate) struct Api {
     limits: Arc<Limits>,
     queries: QueryRunner,
     uses: Arc<RecentUses>,
+    libraries: Libraries,
 }
 
 impl Api {
@@ -82,7 +85,8 @@ impl Api {
         let tokens = Tokens::of(&node.store().location)?.into();
         let limits = Limits::new(node.budgets());
         let queries = QueryRunner::new(node.budgets().capacity, limits.user_memory_bytes);
-        Ok(Arc::new(Self { node, dashboard, tokens, limits, queries, uses: Arc::default() }))
+        let (uses, libraries) = Default::default();
+        Ok(Arc::new(Self { node, dashboard, tokens, limits, queries, uses, libraries }))
     }
 
     async fn respond(&self, connection: &Arc<Connection>, request: Request<Incoming>) -> Response {
@@ -143,6 +147,7 @@ impl Api {
                 "reductions": REDUCTIONS, "max_body_bytes": call.max_body_bytes,
             }))),
             Route::Status => status(call).await,
+            Route::Libraries => self.libraries.answer().await,
             Route::Query(kind) => self.queries.run(call, kind).await,
             Route::Submit { id, wait } => jobs::submit(call, id, wait).await,
             Route::File(request) => results::file(call, &self.uses, request).await,

@@ -16,6 +16,7 @@ const MAX_WAIT: Duration = Duration::from_secs(30);
 pub(super) enum Route {
     Greeting,
     Status,
+    Libraries,
     Query(QueryKind),
     Submit { id: JobId, wait: Duration },
     Attach(JobId),
@@ -36,6 +37,7 @@ impl Route {
         let route = match segments[..] {
             ["v1"] | ["v1", ""] => only(Method::GET).map(|()| Self::Greeting)?,
             ["v1", "status"] => only(Method::GET).map(|()| Self::Status)?,
+            ["v1", "libraries"] => only(Method::GET).map(|()| Self::Libraries)?,
             ["v1", "queries", name] => {
                 let kind = QueryKind::named(name).ok_or_else(no_route)?;
                 only(Method::POST).map(|()| Self::Query(kind))?

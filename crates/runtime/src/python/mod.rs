@@ -13,11 +13,13 @@ mod child;
 mod footprint;
 mod fork_server;
 mod interpreter;
+mod libraries;
 mod pool;
 mod shared_memory;
 
 pub use self::{
     child::{ChildError, ChildSpec, PythonChild},
     fork_server::ForkServer,
+    libraries::library_versions,
     pool::{PooledChild, PythonPool},
 };
