@@ -181,7 +181,9 @@ def test_a_node_runs_only_what_its_table_has_and_asks_for_no_grant(
 def test_a_remote_client_may_call_a_method_with_other_versions(new_cluster, tmp_path, monkeypatch):
     shared = MultiUserCluster(new_cluster(1, "--memory=2GiB", "--https=127.0.0.1:0"), tmp_path)
     remote = gridshift.connect(token=shared.tokens["ada"], **shared.cluster.status()["https"])
-    every = {name: own for it in methods.METHODS.values() for name, own in methods.versions(it).items()}
+    every = {
+        name: own for it in methods.METHODS.values() for name, own in methods.versions(it).items()
+    }
     assert remote.remote.ask("libraries") == every
     monkeypatch.setattr(methods, "versions", lambda _: dict.fromkeys(methods.ALWAYS_USED, "0.1"))
     lazy, plain = remote.source(str(shared.era))["t2m"][:3], xr.open_zarr(shared.era)["t2m"][:3]
@@ -193,10 +195,12 @@ def test_a_remote_client_may_call_a_method_with_other_versions(new_cluster, tmp_
     def an_hour_later(*arguments, called=methods.called):
         result = called(*arguments)
         is_array = isinstance(result, xr.DataArray)
-        return result.assign_coords(time=result.time + np.timedelta64(1, "h")) if is_array else result
+        return (
+            result.assign_coords(time=result.time + np.timedelta64(1, "h")) if is_array else result
+        )
 
     monkeypatch.setattr(methods, "called", an_hour_later)
-    with pytest.raises(gridshift.JobFailed, match="other dates than yours.*xarray=="):
+    with pytest.raises(gridshift.JobFailed, match=r"other dates than yours.*xarray=="):
         lazy.resample(time="h").ffill().compute()
 
 

@@ -89,6 +89,8 @@ def test_a_failed_overwrite_leaves_the_old_result(site, ada):
     aside.rename(last)
     assert failed["state"] == "failed"
     assert visible(dest) == ada.download(dest) == before
+    assert ada.open(dest)["report"]["complete"]
+    assert gridshift("verify", dest)["complete"]
     assert "unfinished" in ada.open(dest, job=failed["job"], status=400)["error"]
     assert ada.run(*MAXIMUM, dest=dest, mode="w")["state"] == "committed"
     assert visible(dest) == fresh(site, *MAXIMUM)
@@ -107,6 +109,19 @@ def test_a_local_job_does_not_give_what_a_remote_client_has_overwritten(site, ad
     # The command replaces it in turn.
     site.run("ada", site.era, dest, *MINIMUM, "--overwrite")
     assert visible(dest) == fresh(site, *MINIMUM)
+
+
+@pytest.mark.parametrize("suffix", ["zarr", "icechunk"])
+def test_a_job_never_gives_the_values_of_a_later_update(site, suffix):
+    t2m, dest = gs.source(site.era)["t2m"].max("time"), site.home / f"updated.{suffix}"
+    job = t2m.submit(dest, cluster=site.folder)
+    first = job.result().load()
+    (t2m + 1).assign_attrs(t2m.attrs).to_zarr(dest, mode="update", cluster=site.folder)
+    if suffix == "icechunk":
+        xr.testing.assert_identical(job.result(), first)
+    else:
+        with pytest.raises(ResultReplaced):
+            job.result()
 
 
 def test_an_edited_result_is_refused_by_name(site, ada):

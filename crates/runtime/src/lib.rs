@@ -44,7 +44,9 @@ pub use memory::{
     Buffer, BufferPool, CacheTier, CachedBuffer, MemoryPool, MemoryQueue, Reservation, ScratchPool,
     SubPool, allow_heap_trimming, monitor_rss, size_class,
 };
-pub use python::{ChildError, ChildSpec, ForkServer, PooledChild, PythonChild, PythonPool, library_versions};
+pub use python::{
+    ChildError, ChildSpec, ForkServer, PooledChild, PythonChild, PythonPool, library_versions,
+};
 pub use rpc::{LongPolls, PROTOCOL_VERSION, Probe, Rpc};
 pub use sandbox::{ProcessLimits, Sandbox, SandboxCall, SandboxError, subprocess};
 pub use scope::Scope;

@@ -113,14 +113,16 @@ def opened_for(job: str, location: str, opening: Callable[[Stored], Any]) -> Any
 
 
 def _opened_once_for(job: str, location: str, opening: Callable[[Stored], Any]) -> Any:
+    stored = None
     try:
         with _checking_once():
-            return opening(pinned(location, job))
+            return opening(stored := pinned(location, job))
     finally:
         # A result that is gone never comes back, so one look afterwards is enough.
-        if not _Claim(StorePath(zarr_store(location)), claim_at(location)).has_run(job):
+        claim = _Claim(StorePath(zarr_store(location)), claim_at(location))
+        if not claim.holds_result_of(job, replaces_files=isinstance(stored, str)):
             raise ResultReplaced(
-                f"{location} was overwritten or removed after job {job} had written it\n"
+                f"{location} was overwritten, updated or removed after job {job} had written it\n"
                 "  gridshift.open reads what is there now."
             )
 
@@ -287,21 +289,19 @@ class _Claim:
             return False
         return self.record.endswith(b"\0") or bool(_content(self.record).get("is_deleted"))
 
-    def has_run(self, job: str) -> bool:
-        """Whether `job` began this result or resumed it, and it is not deleted or overwritten."""
+    def holds_result_of(self, job: str, replaces_files: bool) -> bool:
+        """Whether `job` began this result or resumed it, and what it wrote is still there.
+
+        A later revision `replaces_files`, except in a repository, which keeps each job's snapshot.
+        """
         jobs = (self._own_record(f"generations/{number}") for number in itertools.count())
         taken = list(itertools.takewhile(lambda own: own is not None, jobs))
         if self.is_deleted() or int(job, 16) not in taken:
             return False
         # The revision that a job begins has the number after its generation.
         later = range(taken.index(int(job, 16)) + 2, len(taken) + 1)
-        return not any(
-            self._has(f"revisions/{number}.new") and self._has(f"revisions/{number}.published")
-            for number in later
-        )
-
-    def _has(self, name: str) -> bool:
-        return self._stored(name) is not None
+        records = (self._stored(f"revisions/{number}.published") for number in later)
+        return not (replaces_files and any(record is not None for record in records))
 
     def _own_record(self, name: str) -> Any:
         stored = self._stored(name)

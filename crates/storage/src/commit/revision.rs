@@ -77,12 +77,20 @@ pub(super) struct History {
     pub recorded: Vec<Revision>,
     /// Whether the last of those was refused, because it would lose values.
     pub is_last_refused: bool,
+    /// Those of `recorded` that replace the result, and do not bring it up to date.
+    pub overwrites: BTreeSet<Revision>,
 }
 
 impl History {
     /// The updates that have begun and are not installed, oldest first.
     pub fn unfinished(&self) -> &[Revision] {
         &self.recorded[self.recorded.partition_point(|revision| *revision <= self.current)..]
+    }
+
+    /// Whether an update has begun, so that the current revision may be out of date. An overwrite says
+    /// nothing about that.
+    pub fn awaits_update(&self) -> bool {
+        !self.is_last_refused && self.unfinished().iter().any(|own| !self.overwrites.contains(own))
     }
 
     /// The revisions whose files may lie at their keys, oldest first.
@@ -127,8 +135,8 @@ impl Destination {
         Ok(self.check_is_not_edited(id).await.map(|()| claim)?)
     }
 
-    /// Records that the revision of `claim` is an overwrite. Once that is installed, Python no longer takes
-    /// the result for that of an earlier job. A repository needs no record, since it keeps each job's snapshot.
+    /// Records that the revision of `claim` is an overwrite. Until that is installed, the old result counts as
+    /// complete. A repository needs no record, since its readers keep their snapshot.
     pub async fn record_overwrite(&self, claim: Claim) -> Result<()> {
         if !claim.is_update() || self.repository().is_some() {
             return Ok(());
@@ -211,7 +219,8 @@ impl Destination {
         let recorded = Vec::from_iter(having(Revision::folder));
         let is_last_refused =
             recorded.last().is_some_and(|last| having(layout::refused).contains(last));
-        Ok(History { current, incoming, recorded, is_last_refused })
+        let overwrites = having(layout::overwrite);
+        Ok(History { current, incoming, recorded, is_last_refused, overwrites })
     }
 
     /// Whether an edit has made `revision`.

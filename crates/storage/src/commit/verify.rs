@@ -154,8 +154,8 @@ impl Destination {
         if history.incoming.is_none() {
             let report = self.verify_revision(&claim_record, current, deep, format).await;
             if self.successor(current).await?.is_none() {
-                let is_unfinished = !history.unfinished().is_empty() && !history.is_last_refused;
-                let unfinished_update = is_unfinished.then_some(UnfinishedUpdate::Computing);
+                let unfinished_update =
+                    history.awaits_update().then_some(UnfinishedUpdate::Computing);
                 let report = report?;
                 let complete = report.complete && unfinished_update.is_none();
                 return Ok(VerifyReport { complete, unfinished_update, ..report });
