@@ -130,6 +130,9 @@ CALLS = {
     "dates": lambda apply, obs, _: apply(
         lambda x: x.where(x.lat > 42).idxmax("time"), obs.t, along="time"
     ),
+    "durations": lambda apply, obs, _: apply(
+        lambda x: x.where(x.lat > 42).idxmax("time") - x.idxmin("time"), obs.t, along="time"
+    ),
     "drops nothing": lambda apply, obs, _: apply(
         lambda x: x.rolling(time=3).max().dropna("time").min("time"), obs.t, along="time"
     ),
@@ -270,7 +273,6 @@ def test_a_block_that_is_unlike_the_trial_fails_the_job(change, words, obs, clus
         (lambda x: x.sortby(x.mean(["lat", "lon"])), "its labels along time"),
         (lambda x: x.sel(time="1850"), r"(?s)fails on stand-in values.*KeyError.*1850"),
         (lambda x: x.values, "returned a ndarray"),
-        (lambda x: x.idxmax("time") - x.idxmin("time"), "returns timedelta64"),
         (lambda x: x * 1j, "real numbers"),
     ],
 )

@@ -1,5 +1,6 @@
 """A function's arguments keep their own dimensions, and cost their sum."""
 
+import json
 from random import Random
 
 import numpy as np
@@ -8,6 +9,7 @@ import pytest
 import xarray as xr
 
 import gridshift
+from support import gridshift as command
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -144,3 +146,26 @@ def test_a_function_may_have_megabytes_of_values_and_a_million_labels(new_cluste
 
     cluster = new_cluster(2, "--memory=2GiB")
     xr.testing.assert_equal(lazy.compute(cluster=cluster.location), scaled(x))
+
+
+def test_a_plan_whose_function_has_no_dimension_is_refused(tmp_path):
+    source = "synth://?years=2019&grid=2x2"
+    lazy = gridshift.source(source)["t2m"].reduce(untried(np.max), "time")
+    plan = lazy.plan().logical_plan
+    call = next(own for own in plan["operators"] if own["op"] == "function")
+    plan["operators"] = [
+        {"op": "scan", "variables": ["t2m"]},
+        {
+            "op": "aggregate",
+            "inputs": [0],
+            "functions": [{"name": "max"}],
+            "over": ["time", "lat", "lon"],
+        },
+        call | {"inputs": [1], "over": []},
+        {"op": "write", "outputs": [{"input": 2}]},
+    ]
+    (tmp_path / "plan").write_text(json.dumps(plan))
+
+    outcome = command("plan", source, "--plan", tmp_path / "plan", status=2)
+
+    assert "no argument of its function has a dimension" in outcome.stderr

@@ -27,6 +27,7 @@ Part = xr.DataArray | xr.Dataset
 _XCLIMS_RUN_LENGTHS = ("xclim.compute.run_length", "xclim.indices.run_length")
 _EPOCH = np.datetime64("1970-01-01", "us")
 _CODING_OF_DATES = {"units": "microseconds since 1970-01-01", "calendar": "proleptic_gregorian"}
+_CODING_OF_DURATIONS = {"units": "microseconds", "dtype": "timedelta64[ns]"}
 
 
 class Skeleton(NamedTuple):
@@ -150,6 +151,9 @@ def _plain(part: Part) -> Part:
         if array.dtype.kind == "M":
             array.data = (array.data.astype(_EPOCH.dtype) - _EPOCH) / np.timedelta64(1, "us")
             array.attrs = array.attrs | _CODING_OF_DATES
+        elif array.dtype.kind == "m":
+            array.data = array.data / np.timedelta64(1, "us")
+            array.attrs = array.attrs | _CODING_OF_DURATIONS
     for holder in (part, *arrays_of(part).values(), *part.coords.values()):
         stated = {key: own for key, own in holder.attrs.items() if not isinstance(own, Inherited)}
         holder.attrs, holder.encoding = plain_attributes(stated, keeps_time=True), {}

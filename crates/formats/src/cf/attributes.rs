@@ -154,8 +154,12 @@ pub(crate) fn of_function(
         let problem = "an argument of a function holds dates or durations, which is not supported";
         return Err(InvalidRequest::Plan(problem.into()));
     }
-    let given = given.map(|text| serde_json::from_str(text).unwrap_or_default());
+    let given: Option<Attributes> =
+        given.map(|text| serde_json::from_str(text).unwrap_or_default());
     let mut attributes = derived(given.as_ref().unwrap_or(arguments[0]));
+    if let Some(given) = given.as_ref().filter(|given| holds_times(given)) {
+        keep_duration_type(&mut attributes, given);
+    }
     attributes.remove("ancillary_variables");
     add_coordinates(&mut attributes, arguments.iter().copied().flat_map(coordinates));
     Ok(attributes)

@@ -57,6 +57,9 @@ pub(super) fn bind(
         return Err(invalid_operator(id, "its function asks for more memory than any node has"));
     }
     let reducing = reducing(graph, id, function, inputs)?;
+    if graph.nodes[reducing.input.node].axes.is_empty() {
+        return Err(invalid_operator(id, "no argument of its function has a dimension; add one"));
+    }
     let (input, mut call) = (&reducing.input, call(graph, id, function, inputs, &reducing)?);
     let mut reduced = reducing.reduced(graph, &call.roles)?.array;
     if function.grouping.is_none() {
