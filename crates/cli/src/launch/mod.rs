@@ -147,7 +147,9 @@ impl DownCommand {
         }
         let stopped = self.stop_nodes(client).await;
         for launch in ended.iter().filter(|launch| launch.is_on_slurm()) {
-            slurm::cancel(launch).await;
+            let noted = launch.take_slurm_cluster(&self.cluster);
+            let slurm_cluster = self.client.in_folder(&self.cluster, noted).await?;
+            slurm::cancel(launch, slurm_cluster.as_deref()).await;
         }
         let stopped = stopped?;
         let text = format!("{} stopped", count(stopped as u64, "node"));

@@ -91,6 +91,28 @@ impl Launch {
         }
     }
 
+    /// Notes which of a site's Slurm clusters has taken the job. The note is not part of the record,
+    /// since writing that again could bring it back after a `down`.
+    pub async fn note_slurm_cluster(&self, cluster: &Location, name: &str) -> Result<()> {
+        let (store, key) = (cluster.open()?, self.slurm_cluster_key());
+        let written =
+            put_record(&*store, &key, name.to_owned().into(), PutOptions::default()).await;
+        written.map_err(|cause| Error::store("write to", cluster, cause))?;
+        Ok(())
+    }
+
+    /// Removes the note of [`Self::note_slurm_cluster`], if there is one, and returns its name.
+    pub async fn take_slurm_cluster(&self, cluster: &Location) -> Result<Option<String>> {
+        let (store, key) = (cluster.open()?, self.slurm_cluster_key());
+        let name = match async { store.get(&key).await?.bytes().await }.await {
+            Err(object_store::Error::NotFound { .. }) => return Ok(None),
+            read => read.map_err(|cause| Error::store("read", cluster, cause))?,
+        };
+        // A note that stays does no harm: no other launch has this name.
+        store.delete(&key).await.ok();
+        Ok(Some(String::from_utf8_lossy(&name).into()))
+    }
+
     /// The command line that starts one node of this launch.
     pub fn node_command(&self, cluster: &Location, options: &NodeArgs) -> Result<Vec<String>> {
         let program = std::env::current_exe().context("cannot find this program's own file")?;
@@ -104,6 +126,10 @@ impl Launch {
 
     fn key(&self) -> Key {
         Key::from_iter([FOLDER, &self.0])
+    }
+
+    fn slurm_cluster_key(&self) -> Key {
+        Key::from_iter([FOLDER, &format!("{self}.cluster")])
     }
 }
 

@@ -1,4 +1,7 @@
 //! Starting, watching and ending a job or a step, through Slurm's own commands.
+//!
+//! Sites wrap those commands to print banners and warnings, and `--clusters` adds a heading. So each
+//! reply is searched for the line that was asked for.
 
 use std::{ffi::OsStr, fs::File, path::Path, process::Stdio};
 
@@ -12,7 +15,7 @@ pub const CHECK_THE_REQUEST: &str =
     "Check --nodes, --time, --partition and --account against what `sinfo` offers.";
 
 pub enum SlurmJob {
-    Batch { id: String },
+    Batch(BatchJob),
     Step { srun: Box<Child> },
 }
 
@@ -28,8 +31,11 @@ impl SlurmJob {
     pub async fn start(tasks: &SlurmTasks<'_>, log: &Path) -> Result<Self> {
         if std::env::var_os("SLURM_JOB_ID").is_none() {
             let reply = run_slurm_command("sbatch", &tasks.as_job(log)?).await?;
-            let id = reply.split(';').next().unwrap_or_default().trim().to_owned();
-            return Ok(Self::Batch { id });
+            let said = || reply.trim().replace('\n', "\n  ");
+            let job = BatchJob::in_reply(&reply);
+            return job.map(Self::Batch).with_context(|| {
+                format!("sbatch has printed no job's id. It has printed:\n  {}", said())
+            });
         }
         let file = File::create(log).with_context(|| format!("cannot write {}", log.display()))?;
         let srun = Command::new("srun")
@@ -43,13 +49,13 @@ impl SlurmJob {
         Ok(Self::Step { srun: Box::new(srun) })
     }
 
-    pub fn batch_id(&self) -> Option<String> {
-        if let Self::Batch { id } = self { Some(id.clone()) } else { None }
+    pub fn batch(&self) -> Option<BatchJob> {
+        if let Self::Batch(job) = self { Some(job.clone()) } else { None }
     }
 
     pub async fn state(&mut self) -> SlurmJobState {
         match self {
-            Self::Batch { id } => batch_state(id).await,
+            Self::Batch(job) => job.state().await,
             Self::Step { srun } => match srun.try_wait() {
                 Ok(None) => SlurmJobState::Running,
                 _ => SlurmJobState::Ended,
@@ -58,67 +64,108 @@ impl SlurmJob {
     }
 }
 
-/// Whether the job `id` is known not to have started.
-pub async fn is_queued(id: &str) -> bool {
-    let state = run_slurm_command("squeue", &["--noheader", "--format=%T", "--jobs", id]).await;
-    state.is_ok_and(|state| state.trim() == "PENDING")
+/// A job that `sbatch` has taken.
+#[derive(Clone, Debug, PartialEq)]
+pub struct BatchJob {
+    id: u64,
+    /// Which of the site's clusters has it, if `--clusters` or the site has chosen one.
+    pub slurm_cluster: Option<String>,
 }
 
-async fn batch_state(id: &str) -> SlurmJobState {
-    match run_slurm_command(
-        "squeue",
-        &["--noheader", "--states=all", "--format=%T %r", "--jobs", id],
-    )
-    .await
-    {
-        Ok(line) => match line.trim().split_once(' ') {
-            Some(("PENDING", "PartitionNodeLimit")) if fits_partition(id).await == Some(true) => {
-                SlurmJobState::Pending("nodes of its partition are down".into())
-            }
-            Some(("PENDING" | "CONFIGURING", reason)) => SlurmJobState::Pending(reason.to_owned()),
-            Some(("RUNNING", _)) => SlurmJobState::Running,
-            Some(("CANCELLED", _)) => SlurmJobState::Cancelled,
-            _ => SlurmJobState::Ended,
-        },
-        Err(UsageError(message)) if message.contains("Invalid job id") => SlurmJobState::Ended,
-        Err(_) => SlurmJobState::Pending("its controller does not answer".into()),
+impl BatchJob {
+    /// Reads the last line of `sbatch` that names a job: `42` or `42;NAME`, or else its sentence, if
+    /// a site's wrapper has dropped `--parsable`.
+    fn in_reply(reply: &str) -> Option<Self> {
+        reply.lines().rev().find_map(|line| {
+            let line = line.trim().trim_start_matches("Submitted batch job ");
+            let parts = line.split_once(';').or_else(|| line.split_once(" on cluster "));
+            let (id, name) = parts.map_or((line, None), |(id, name)| (id, Some(name)));
+            let is_name = |name: &str| !name.is_empty() && !name.contains(char::is_whitespace);
+            let job = Self { id: id.parse().ok()?, slurm_cluster: name.map(Into::into) };
+            name.is_none_or(is_name).then_some(job)
+        })
+    }
+
+    /// What `squeue` prints about the job in this `format`.
+    async fn ask(&self, format: &str) -> Result<String, UsageError> {
+        let (format, id) = (format!("--format={format}"), self.id.to_string());
+        let arguments = ["--noheader", "--states=all", &format, "--jobs", &id];
+        run_on(self.slurm_cluster.as_deref(), "squeue", &arguments).await
+    }
+
+    /// Whether the job is known not to have started.
+    pub async fn is_queued(&self) -> bool {
+        self.ask("%T").await.is_ok_and(|reply| reply.lines().any(|line| line.trim() == "PENDING"))
+    }
+
+    async fn state(&self) -> SlurmJobState {
+        let reply = match self.ask("%T %r").await {
+            Ok(reply) => reply,
+            Err(UsageError(message)) if message.contains("Invalid job id") => String::new(),
+            Err(_) => return SlurmJobState::Pending("its controller does not answer".into()),
+        };
+        for line in reply.lines().rev() {
+            return match line.trim().split_once(' ') {
+                Some(("PENDING", "PartitionNodeLimit")) if self.fits_partition().await => {
+                    SlurmJobState::Pending("nodes of its partition are down".into())
+                }
+                Some(("PENDING" | "CONFIGURING", reason)) => SlurmJobState::Pending(reason.into()),
+                Some(("RUNNING", _)) => SlurmJobState::Running,
+                Some(("CANCELLED", _)) => SlurmJobState::Cancelled,
+                _ => continue,
+            };
+        }
+        SlurmJobState::Ended
+    }
+
+    /// Whether the job would fit its partition if all of that were up. Slurm gives one reason for both.
+    async fn fits_partition(&self) -> bool {
+        let reply = self.ask("%P %D").await.unwrap_or_default();
+        let Some((partition, wanted)) = reply.lines().rev().find_map(|line| {
+            let (partition, wanted) = line.trim().split_once(' ')?;
+            Some((partition, wanted.parse::<u64>().ok()?))
+        }) else {
+            return false;
+        };
+        // The number of a partition's nodes, and the least and the most of one job: `4 1-infinite`.
+        let format = ["--noheader", "--format=%D %s", "--partition", partition];
+        let fits = |line: &str| {
+            let numbers: Vec<_> =
+                line.split([' ', '-']).map(|text| text.parse().unwrap_or(u64::MAX)).collect();
+            matches!(numbers[..], [all, least, ..] if all < u64::MAX && (least..=all.min(numbers[numbers.len() - 1])).contains(&wanted))
+        };
+        let sizes = run_on(self.slurm_cluster.as_deref(), "sinfo", &format).await;
+        sizes.is_ok_and(|sizes| sizes.lines().any(fits))
     }
 }
 
-/// Whether the job `id` would fit its partition if all of that were up. Slurm gives one reason for both.
-async fn fits_partition(id: &str) -> Option<bool> {
-    let job =
-        run_slurm_command("squeue", &["--noheader", "--format=%P %D", "--jobs", id]).await.ok()?;
-    let (partition, wanted) = job.trim().split_once(' ')?;
-    let wanted: u64 = wanted.parse().ok()?;
-    // The number of a partition's nodes, and the least and the most of one job: `4 1-infinite`.
-    let format = ["--noheader", "--format=%D %s", "--partition", partition];
-    let fits = |line: &str| {
-        let numbers: Vec<_> =
-            line.split([' ', '-']).map(|text| text.parse().unwrap_or(u64::MAX)).collect();
-        matches!(numbers[..], [all, least, ..] if (least..=all.min(numbers[numbers.len() - 1])).contains(&wanted))
-    };
-    Some(run_slurm_command("sinfo", &format).await.ok()?.lines().any(fits))
-}
-
 /// Ends the launch's job or step, whether it runs or is still in the queue.
-pub async fn cancel(launch: &Launch) {
+pub async fn cancel(launch: &Launch, slurm_cluster: Option<&str>) {
     let name = job_name(launch);
+    let run = async |program, arguments: &[&str]| run_on(slurm_cluster, program, arguments).await;
     let cancelled = async {
-        run_slurm_command("scancel", &["--quiet", "--name", &name]).await?;
+        run("scancel", &["--quiet", "--name", &name]).await?;
         // `scancel --name` does not match steps, and the allocation around a step is not ours to
         // cancel.
-        let steps =
-            run_slurm_command("squeue", &["--steps", "--me", "--noheader", "--format=%i %j"])
-                .await?;
+        let steps = run("squeue", &["--steps", "--me", "--noheader", "--format=%i %j"]).await?;
         for step in steps.lines().filter_map(|line| line.strip_suffix(&name)) {
-            run_slurm_command("scancel", &["--quiet", "--signal=TERM", step.trim()]).await?;
+            run("scancel", &["--quiet", "--signal=TERM", step.trim()]).await?;
         }
         Ok::<_, UsageError>(())
     };
     if let Err(error) = cancelled.await {
         tracing::warn!(%error, "cannot cancel {name}; its nodes will refuse to start");
     }
+}
+
+/// Runs one of Slurm's commands for this `slurm_cluster`. `None` is the site's default.
+async fn run_on(
+    slurm_cluster: Option<&str>,
+    program: &str,
+    arguments: &[&str],
+) -> Result<String, UsageError> {
+    let choice = slurm_cluster.map(|name| format!("--clusters={name}"));
+    run_slurm_command(program, &[choice.as_deref().as_slice(), arguments].concat()).await
 }
 
 async fn run_slurm_command(
@@ -137,4 +184,24 @@ async fn run_slurm_command(
 fn missing(program: &str, error: &std::io::Error) -> UsageError {
     let advice = "Run this on a login node, with Slurm's commands in PATH.";
     UsageError(format!("cannot run {program}: {error}\n  {advice}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_id_of_a_job_is_found_among_a_sites_own_lines() {
+        for (reply, slurm_cluster) in [
+            ("42\n", None),
+            ("Welcome; 7 days are left\n2027\n42\r\nWarning: 9 hours; no more\n\n", None),
+            ("Checking...OK\n42;north\n3; of 4 quotas\n", Some("north")),
+            ("Submitted batch job 42\n", None),
+            ("Submitted batch job 42 on cluster north\n", Some("north")),
+        ] {
+            let job = BatchJob { id: 42, slurm_cluster: slurm_cluster.map(Into::into) };
+            assert_eq!(BatchJob::in_reply(reply), Some(job), "{reply}");
+        }
+        assert_eq!(BatchJob::in_reply("Your allocation has run out\n"), None);
+    }
 }

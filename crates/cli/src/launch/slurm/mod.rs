@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 
 pub use self::{allocation::Allocation, job::cancel, request::SlurmArgs};
 use self::{
-    job::{CHECK_THE_REQUEST, SlurmJob, SlurmJobState},
+    job::{BatchJob, CHECK_THE_REQUEST, SlurmJob, SlurmJobState},
     request::SlurmTasks,
 };
 use super::{
@@ -51,10 +51,15 @@ pub async fn up(
     let listen = node.listen.or(Some((Ipv4Addr::UNSPECIFIED, 0).into()));
     let command = launch.node_command(cluster, &NodeArgs { listen, ..node.clone() })?;
     let tasks = SlurmTasks { launch: &launch, nodes, node, slurm, command };
+    let mut slurm_cluster = None;
     let start = async {
         let job = SlurmJob::start(&tasks, &log).await?;
+        slurm_cluster = job.batch().and_then(|batch| batch.slurm_cluster);
+        if let Some(name) = &slurm_cluster {
+            launch.note_slurm_cluster(cluster, name).await?;
+        }
         tokio::select! {
-            status = when_joined(cluster, job.batch_id(), nodes, earlier) => Ok(status),
+            status = when_joined(cluster, job.batch(), nodes, earlier) => Ok(status),
             error = failure(job, &log, output) => Err(error),
         }
     };
@@ -62,7 +67,8 @@ pub async fn up(
     let started = started.unwrap_or_else(|| Err(anyhow!("interrupted; the job is cancelled")));
     if started.is_err() {
         launch.withdraw(cluster).await?;
-        cancel(&launch).await;
+        cancel(&launch, slurm_cluster.as_deref()).await;
+        launch.take_slurm_cluster(cluster).await.ok();
     }
     started
 }
@@ -71,13 +77,13 @@ pub async fn up(
 /// `job` is still in the queue are another launch's.
 async fn when_joined(
     cluster: &Location,
-    job: Option<String>,
+    job: Option<BatchJob>,
     nodes: usize,
     mut others: BTreeSet<String>,
 ) -> ClusterStatus {
-    while let Some(id) = &job {
+    while let Some(job) = &job {
         let (_, status) = when_ready(cluster, |status| !ids_in(status).is_subset(&others)).await;
-        if !job::is_queued(id).await {
+        if !job.is_queued().await {
             break;
         }
         others.extend(ids_in(&status));
