@@ -125,10 +125,13 @@ def test_the_rest_of_a_long_header_is_passed_over(tmp_path, format, steps, lette
     assert steps_in(tmp_path / "in.nc") == steps
 
 
-@pytest.mark.parametrize("letters", [9000, 40_000])
-def test_the_rest_of_a_long_header_is_not_taken_for_a_second_whole_hour(tmp_path, letters):
-    with netCDF4.Dataset(tmp_path / "in.nc", "w", format="NETCDF3_CLASSIC") as file:
-        file.history, dim = "made " * (letters // 5), file.createDimension("time", None)
+@pytest.mark.parametrize("format", ["NETCDF3_CLASSIC", "NETCDF3_64BIT_DATA"])
+@pytest.mark.parametrize("words", [2000, 7000])
+def test_the_rest_of_a_long_header_is_not_taken_for_a_second_whole_hour(tmp_path, format, words):
+    with netCDF4.Dataset(tmp_path / "in.nc", "w", format=format) as file:
+        # A text that repeats itself would hide that a later definition moves it.
+        file.history = " ".join(map(str, range(words)))
+        dim = file.createDimension("time", None)
         file.createVariable("time", "i4", [dim]).units = "hours since 2000-01-01"
         file.createVariable("t2m", "f4", [dim])[0] = 280
         file["time"][0] = 0

@@ -30,7 +30,9 @@ const UNDEFINED_ADDRESS: u64 = u64::MAX;
 /// The library writes a classic file through a buffer of at least this size.
 const MIN_BUFFER_BYTES: u64 = 4096;
 /// So many bytes that repeat a part of the header show that they were left by its buffer.
-const COMPARED_REST_BYTES: usize = 16;
+const COMPARED_REST_BYTES: usize = 32;
+/// With fewer bytes that are not zero, a record could repeat a part of the header by chance.
+const MIN_NONZERO_REST_BYTES: usize = 8;
 /// A time that is at most so many steps after the last counted one shows a record that was not counted.
 const MAX_STEPS_TO_NEXT_TIME: f64 = 1000.0;
 /// What is taken for the step of a file that counts only one record: 116 days in seconds.
@@ -251,15 +253,7 @@ fn is_rest_of_a_header(
     let time_at = |record| Some(StoredNumber::of(dtype, bits_at(record)?).float());
     let last = time_at(count.checked_sub(1)?)?;
     let Some(next) = time_at(count) else { return Some(true) };
-    // What the writer has not overwritten repeats the bytes one buffer earlier. A buffer's size is a power of two.
-    let offset = time.data_offset + count * record_bytes;
-    let bytes_at =
-        |offset| file.read_range(offset, COMPARED_REST_BYTES).ok().map(|bytes| bytes.to_vec());
-    let mut earlier =
-        (MIN_BUFFER_BYTES.ilog2()..u64::BITS).map_while(|power| offset.checked_sub(1 << power));
-    if bytes_at(offset).is_some_and(|rest| {
-        rest.iter().any(|byte| *byte != 0) && earlier.any(|at| bytes_at(at).as_ref() == Some(&rest))
-    }) {
+    if repeats_the_header(file, time.data_offset + count * record_bytes, header_bytes) {
         return Some(true);
     }
     let step =
@@ -268,6 +262,15 @@ fn is_rest_of_a_header(
     Some(
         bits_at(count)? != default_fill(dtype) && !(steps > 0.0 && steps <= MAX_STEPS_TO_NEXT_TIME),
     )
+}
+
+/// Whether the bytes at `offset` are also in the header. They may be anywhere there: the library writes the
+/// header again for each definition, and what it has written before then moves (journal 4621).
+fn repeats_the_header(file: &DynStorage, offset: u64, header_bytes: u64) -> bool {
+    let Ok(rest) = file.read_range(offset, COMPARED_REST_BYTES) else { return false };
+    let header = || file.read_range(0, header_bytes.min(MAX_CLASSIC_HEADER_BYTES) as usize);
+    rest.iter().filter(|byte| **byte != 0).count() >= MIN_NONZERO_REST_BYTES
+        && header().is_ok_and(|header| header.windows(rest.len()).any(|part| *part == *rest))
 }
 
 fn are_zeros(file: &DynStorage, start: u64, len: usize) -> bool {
