@@ -21,7 +21,7 @@ from zarr.abc.store import ByteRequest
 from zarr.core.buffer import Buffer, BufferPrototype
 from zarr.storage import ObjectStore
 
-from gridshift.errors import RequestRefused
+from gridshift.errors import GridshiftError
 
 T = TypeVar("T")
 
@@ -46,7 +46,7 @@ _DENIED = f"{_EXPIRED}|{_INVALID}|code: 403"
 class BucketStore(ObjectStore):  # type: ignore[type-arg,unused-ignore]
     """`reopen` gives a client with the present credentials, or None if those are another's.
 
-    Without it the credentials are in no file, and a denial is final.
+    Without it the credentials cannot be renewed, and a denial is final.
     """
 
     def __init__(self, store: Any, reopen: Callable[[], Any] | None, *, read_only: bool) -> None:
@@ -76,7 +76,7 @@ class BucketStore(ObjectStore):  # type: ignore[type-arg,unused-ignore]
                         raise
                     await asyncio.sleep(_RETRY_INTERVAL_S)
                 if self.store is client:  # Otherwise another request has just replaced it.
-                    with contextlib.suppress(BaseError, RequestRefused):
+                    with contextlib.suppress(BaseError, GridshiftError):
                         self.store = self._reopen() or client
                 is_repeat = True
             else:

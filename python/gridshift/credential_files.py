@@ -1,6 +1,6 @@
 """Reading a file of credentials that another program may be replacing just now.
 
-A file that has just lost settings counts as half written, and its last whole text is used.
+A file that has just ceased to be JSON counts as half written, and its last whole text is used.
 The engine does the same: see `crates/storage/src/remote/credentials/files.rs`.
 """
 
@@ -9,11 +9,10 @@ from __future__ import annotations
 import contextlib
 import json
 import time
-from collections.abc import Callable
 from pathlib import Path
 
 _MAX_WRITING_TIME_S = 10
-"""After this time a file that has lost settings, or is gone, is meant to be so."""
+"""After this time a file that is no JSON, or is gone, is meant to be so."""
 
 _whole_texts: dict[Path, str] = {}
 _partial_since: dict[Path, float] = {}
@@ -21,19 +20,11 @@ _partial_since: dict[Path, float] = {}
 
 def read_json(path: Path) -> str:
     """The text of a JSON file. It is empty if the file cannot be read."""
-    return _read(path.absolute(), _is_json)
-
-
-def read_ini(path: Path) -> str:
-    """Like `read_json`, for one of AWS's shared files."""
-    return _read(path.absolute(), lambda text: sum("=" in line for line in text.split("\n")[:-1]))
-
-
-def _read(path: Path, count_settings: Callable[[str], int]) -> str:
+    path = path.absolute()
     text, whole = "", _whole_texts.get(path, "")
-    with contextlib.suppress(OSError):  # A comment may be in any encoding.
+    with contextlib.suppress(OSError):
         text = path.read_text("utf-8-sig", "replace")
-    if count_settings(text) < count_settings(whole):
+    if not _is_json(text) and _is_json(whole):
         since = min(_partial_since.setdefault(path, time.time()), _changed_at(path))
         if time.time() < since + _MAX_WRITING_TIME_S:
             return whole

@@ -21,8 +21,8 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeAlias
 from urllib.parse import parse_qsl, quote, unquote, urlsplit
 
-from gridshift import aws_profile, credential_files
-from gridshift.errors import RequestRefused
+from gridshift import credential_files
+from gridshift.errors import GridshiftError, RequestRefused, StoreFailed
 from gridshift.locations import Location, absolute
 
 if TYPE_CHECKING:  # `--regrid` starts without zarr and obstore (journal 2021).
@@ -64,6 +64,8 @@ _CREDENTIAL_PARAMETERS = re.compile(
     re.IGNORECASE,
 )
 """Parameters that say who asks. Two of them may still be two files, as the links of shares are."""
+
+_NOTHING_FOUND: dict[str, Any] = {"options": {}, "is_renewable": False}
 
 _given: dict[str, dict[str, str]] = {}
 """The `storage_options` that this process was given, by bucket or by web address."""
@@ -192,11 +194,16 @@ def _parse(location: Location, given: StorageOptions = None) -> tuple[str, str, 
         options |= _without_none(options.pop("client_kwargs", None))
         if options.get("token") == "anon":  # As gcsfs spells it.
             options["anon"] = bool(options.pop("token"))
-        if not aws_profile.is_off(options.pop("anon", False)) and f"://{_ANONYMOUS}" not in url:
+        if not _is_off(options.pop("anon", False)) and f"://{_ANONYMOUS}" not in url:
             url = url.replace("://", f"://{_ANONYMOUS}", 1)
         owner = bucket_of(url)
     texts = {_FSSPEC_NAMES.get(key, key): _text(key, value) for key, value in options.items()}
     return url, owner, texts
+
+
+def _is_off(switch: object) -> bool:
+    """Whether `switch` is false in one of object_store's spellings, or is empty."""
+    return str(switch).lower() in ("false", "0", "off", "no", "n", "")
 
 
 def _without_none(options: StorageOptions) -> dict[str, Any]:
@@ -292,6 +299,8 @@ def answers(location: str) -> bool:
             _open(location, _PROBE_RETRIES, timeout=timedelta(seconds=10)).head("zarr.json")
     except (obstore.exceptions.BaseError, OSError) as error:
         return not isinstance(error, obstore.exceptions.GenericError)
+    except GridshiftError as error:  # There are no credentials for it.
+        return not isinstance(error, StoreFailed)
     return True
 
 
@@ -302,24 +311,35 @@ def _open(location: str, retries: Any = _RETRIES, **client_options: Any) -> Any:
 
 def _options(location: str, given: Mapping[str, str] | None) -> tuple[dict[str, Any], bool, bool]:
     """The options for the bucket of `location`, whether they replace the environment's, and
-    whether their credentials may come from a file."""
+    whether their credentials can be renewed."""
     bucket = bucket_of(location)
     own = _configured().get(bucket) if given is None else given
     options: dict[str, Any] = {key: it for key, it in (own or {}).items() if key != "redirects"}
     if is_anonymous := f"://{_ANONYMOUS}" in location:
         options["skip_signature"] = True
-    profile = {}
-    if "profile" in options:
-        profile = aws_profile.options_of(options.pop("profile"), options)
-    elif own is None and bucket.startswith("s3://"):
-        variables = {name: text for name, text in os.environ.items() if name.startswith("AWS_")}
-        profile = aws_profile.options_of(variables.get("AWS_PROFILE"), variables | options)
+    found, profile = _NOTHING_FOUND, options.pop("profile", None)
+    if bucket.startswith("s3://") and (profile or own is None):
+        found = _found_by_engine(bucket, given, is_anonymous)
     account = os.environ.get("AZURE_STORAGE_ACCOUNT_NAME")
     if own is None and account and bucket.startswith("az://") and "@" not in bucket:
         options["account_name"] = account  # Without it obstore panics when zarr prints the store.
     has_entry_in_file = given is None and own is not None and _stores_file() is not None
-    is_in_file = has_entry_in_file or "access_key_id" in profile or bucket.startswith("gs://")
-    return options | profile, own is not None, is_in_file and not is_anonymous
+    is_in_file = has_entry_in_file or found["is_renewable"] or bucket.startswith("gs://")
+    return found["options"] | options, own is not None, is_in_file and not is_anonymous
+
+
+def _found_by_engine(
+    bucket: str, given: Mapping[str, str] | None, is_anonymous: bool
+) -> dict[str, Any]:
+    """What AWS's profiles, roles and containers add to the options of `bucket` (journal 4620)."""
+    from gridshift.engine import command, resident
+
+    needs_no_profile = is_anonymous or (given is None and "AWS_ACCESS_KEY_ID" in os.environ)
+    if needs_no_profile and command.find_binary() is None:
+        return _NOTHING_FOUND
+    address = Address(bucket.replace("://", f"://{_ANONYMOUS}") if is_anonymous else bucket)
+    address.stores = {bucket: given or {}}
+    return resident.call("store-options", address)
 
 
 def _client(
@@ -332,8 +352,11 @@ def _client(
     import obstore.store
 
     url = f"{bucket_of(location)}/{quote(''.join(location.split('/', 3)[3:]))}"
+    client: Any = {"allow_http": True, **client_options}
+    options = dict(options)
+    if certificates := options.pop("proxy_ca_certificate", None):
+        client["root_certificate"] = certificates
     with _without_cloud_variables() if is_own else contextlib.nullcontext():
-        client: Any = {"allow_http": True, **client_options}
         return obstore.store.from_url(url, client_options=client, retry_config=retries, **options)
 
 

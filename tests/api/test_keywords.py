@@ -160,12 +160,3 @@ def test_a_storage_option_that_is_none_or_off_is_not_taken_for_text(given, sent,
 def test_a_storage_option_that_has_no_text_is_refused(value):
     with pytest.raises(RequestRefused, match="secret must be text"):
         stores.register("s3://bucket/a", {"secret": value})
-
-
-@pytest.mark.parametrize("off", ["false", "False", "0"])
-def test_a_profile_gives_its_keys_if_signing_is_not_skipped(off, tmp_path, monkeypatch):
-    (tmp_path / "credentials").write_text("[default]\naws_access_key_id = user\n")
-    monkeypatch.setenv("AWS_SHARED_CREDENTIALS_FILE", str(tmp_path / "credentials"))
-    monkeypatch.setenv("AWS_CONFIG_FILE", str(tmp_path / "config"))
-    options = gridshift.aws_profile.options_of(None, {"AWS_SKIP_SIGNATURE": off})
-    assert options == {"access_key_id": "user"}

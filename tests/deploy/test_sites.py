@@ -1,5 +1,7 @@
 """Sites that keep credentials in AWS's shared files, or whose file system has no locks."""
 
+import os
+
 import pytest
 
 import gridshift as python_api
@@ -14,8 +16,14 @@ endpoint_url = {AWS_ENDPOINT_URL}
 s3 =
   endpoint_url = {AWS_ENDPOINT_URL}/elsewhere
 endpoint_url = {AWS_ENDPOINT_URL}
-[profile single-sign-on]
-sso_session = lab
+[profile "by-service"]
+endpoint_url: {AWS_ENDPOINT_URL}/elsewhere
+services = ours
+[services ours]
+s3 =
+  endpoint_url = {AWS_ENDPOINT_URL}
+[profile second-factor]
+mfa_serial = phone
 """
 KEYS = "aws_access_key_id = {AWS_ACCESS_KEY_ID}\naws_secret_access_key={AWS_SECRET_ACCESS_KEY}\n"
 
@@ -23,8 +31,9 @@ KEYS = "aws_access_key_id = {AWS_ACCESS_KEY_ID}\naws_secret_access_key={AWS_SECR
 @pytest.fixture
 def aws(tmp_path, s3, monkeypatch):
     """`~/.aws`, in an environment without credentials whose every request would go to `s3`."""
-    for name in [*s3.env, "AWS_PROFILE", "AWS_CONFIG_FILE", "AWS_SHARED_CREDENTIALS_FILE"]:
-        monkeypatch.delenv(name, raising=False)
+    for name in [name for name in os.environ if name.startswith("AWS_")]:
+        monkeypatch.delenv(name)
+    monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
     monkeypatch.setenv("HOME", str(tmp_path))
     monkeypatch.setenv("AWS_METADATA_ENDPOINT", s3.endpoint)
     monkeypatch.setenv("AWS_PROXY_URL", s3.endpoint)
@@ -34,13 +43,21 @@ def aws(tmp_path, s3, monkeypatch):
     return folder
 
 
-@pytest.mark.parametrize("profile", ["default", "lab"])
-def test_the_engine_and_python_use_an_aws_profile(aws, s3, monkeypatch, profile):
+@pytest.mark.parametrize(
+    ("profile", "variables"),
+    [
+        ("default", {"AWS_SKIP_SIGNATURE": "False", "AWS_PROFILE": ""}),
+        ("lab", {"AWS_PROFILE": "lab", "AWS_DEFAULT_PROFILE": "other"}),
+        ("lab", {"AWS_DEFAULT_PROFILE": "lab"}),
+        ("by-service", {"AWS_PROFILE": "by-service"}),
+    ],
+)
+def test_the_engine_and_python_use_an_aws_profile(aws, s3, monkeypatch, profile, variables):
     wrong = "[other]\naws_access_key_id = a\naws_secret_access_key = b\n"
     (aws / "credentials").write_text(f"# Keys\n[{profile}]\n{KEYS.format(**s3.env)}{wrong}")
     dest = f"{s3.bucket()}/out"
-    if profile != "default":
-        monkeypatch.setenv("AWS_PROFILE", profile)
+    for name, value in variables.items():
+        monkeypatch.setenv(name, value)
     assert python_api.source(SOURCE)["t2m"].count("time").to_zarr(dest)["t2m"].max() > 8000
 
 
@@ -74,7 +91,7 @@ def test_keys_in_the_environment_leave_the_profile_its_region_and_endpoint(aws, 
 
 
 @pytest.mark.parametrize(
-    ("profile", "words"), [("absent", "is in neither"), ("single-sign-on", "export-credentials")]
+    ("profile", "words"), [("absent", "is in neither"), ("second-factor", "export-credentials")]
 )
 def test_a_profile_that_cannot_be_used_is_named(aws, s3, profile, words):
     request = ("run", SOURCE, f"{s3.bucket()}/out", "--reduce=max")

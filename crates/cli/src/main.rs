@@ -131,6 +131,9 @@ enum Command {
     /// Print units in one spelling, for the Python package
     #[command(hide = true)]
     SpellUnits(commands::units::SpellUnitsCommand),
+    /// Print the endpoint, region and keys that AWS's settings give, for the Python package
+    #[command(hide = true)]
+    StoreOptions(commands::store_options::StoreOptionsCommand),
     /// Read a source's metadata for a node, in a sandboxed child process
     #[command(name = gridshift_cluster::SANDBOX_SUBCOMMAND, hide = true)]
     Sandbox,
@@ -201,6 +204,7 @@ fn execute(command: Command, output: Output) -> anyhow::Result<ExitState> {
         Command::FindInput(find) => find.execute(output).await,
         Command::ConsolidateAbove(above) => Ok(above.execute(output).await),
         Command::SpellUnits(spell) => Ok(spell.execute(output)),
+        Command::StoreOptions(options) => options.execute(output).await,
         Command::Edit(edit) => edit.execute(output).await,
         Command::Snapshot(snapshot) => snapshot.execute(output).await,
         Command::Synth(synth) => synth.execute(output).await,
@@ -254,8 +258,10 @@ fn show_tuning(cli: &Cli) -> Result<(), TuningError> {
 
 fn start_logging(cli: &Cli) {
     let default_filter = if matches!(cli.command, Command::Node(_)) { "info" } else { "error" };
+    // AWS's libraries log whole responses, and what a profile's program prints, which may hold secrets.
+    let filter = format!("{},aws_=off", cli.log.as_deref().unwrap_or(default_filter));
     let logger = tracing_subscriber::fmt()
-        .with_env_filter(EnvFilter::new(cli.log.as_deref().unwrap_or(default_filter)))
+        .with_env_filter(EnvFilter::new(filter))
         .with_writer(|| launch::logs::LogWriter)
         .log_internal_errors(false)
         // Colours are escape sequences too, and the writer lets none through.

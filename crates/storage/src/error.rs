@@ -8,7 +8,7 @@ use object_store::client::{HttpError, HttpErrorKind};
 use crate::{
     Location,
     panics::Panic,
-    remote::{Unservable, UploadConflict, WrongRegion},
+    remote::{NoCredentials, Unservable, UploadConflict, WrongRegion},
     retry::NoAnswer,
 };
 
@@ -365,6 +365,9 @@ pub(crate) enum StoreErrorKind {
 impl StoreErrorKind {
     pub(crate) fn of(error: &object_store::Error) -> Self {
         use object_store::Error as E;
+        if let Some(missing) = cause_of::<NoCredentials>(error) {
+            return if missing.is_transient { Self::Transient } else { Self::Forbidden };
+        }
         match error {
             E::PermissionDenied { .. } | E::Unauthenticated { .. } => Self::Forbidden,
             _ if is_expired(error) || has_code(error, &["InvalidToken"]) => Self::Forbidden,
@@ -419,6 +422,10 @@ impl StoreErrorKind {
 fn advice(error: &object_store::Error) -> &'static str {
     if ["token request", "/latest/api/token"].iter().any(|text| error.to_string().contains(text)) {
         return "No credentials could be had. For a public bucket, put anonymous@ before its name.";
+    }
+    if cause_of::<NoCredentials>(error).is_some_and(|missing| !missing.is_transient) {
+        return "Check that `aws sts get-caller-identity` works there; single sign-on needs `aws sso \
+                login`. For a public bucket, put anonymous@ before its name.";
     }
     if is_expired(error) {
         return "The credentials have expired (ExpiredToken). Renew them, and run the same command \

@@ -76,8 +76,8 @@ pub use read::{
     version::{PartlyFilled, RecentInputs, Version, VersionDigest},
 };
 pub use remote::{
-    BucketTraffic, ConditionalWrites, FetchLimits, RequestPermit, StoreTurn, Upload,
-    UploadConflict, UploadKind, UploadPart, credentials_known_to_child,
+    BucketTraffic, ConditionalWrites, FetchLimits, FoundOptions, RequestPermit, StoreTurn, Upload,
+    UploadConflict, UploadKind, UploadPart, credentials_known_to_child, found_options,
 };
 pub use retry::{Backoff, Retryable, put_record, with_retries};
 pub use sha256::Sha256;

@@ -29,7 +29,7 @@ from gridshift.engine.forks import close_in_forks, no_fork
 from gridshift.errors import Failure, GridshiftError, RequestRefused
 from gridshift.threads import in_thread
 
-_QUERIES = ("describe", "find-gaps", "plan", "reductions", "schema")
+_QUERIES = ("describe", "find-gaps", "plan", "reductions", "schema", "store-options")
 """The commands that change nothing, and so may be ended or repeated at any moment."""
 _MAX_IDLE_ENGINES = 4
 _MAX_IDLE_BYTES = 256 << 20

@@ -17,5 +17,6 @@ pub mod seams;
 pub mod serve;
 pub mod snapshot;
 pub mod status;
+pub mod store_options;
 pub mod synth;
 pub mod units;

@@ -36,6 +36,7 @@ pub(crate) struct Client {
     pub store: Arc<dyn ObjectStore>,
     /// `None` for a web server.
     pub writes: Option<Arc<dyn ConditionalWrites>>,
+    pub credentials: Arc<Credentials>,
 }
 
 /// A bucket's URL with any `anonymous@`, and whether the requests are a confined job's.
@@ -62,21 +63,20 @@ impl Bucket<'_> {
     /// The bucket's client. It is kept while its settings stay the same, so that its connections and
     /// tokens are reused. A client that is in use follows any renewal of its credentials.
     pub fn client(&self, confined: bool) -> Result<Client, String> {
-        type Made = (Settings, Arc<Credentials>, Client);
+        type Made = (Settings, Client);
         static CLIENTS: Mutex<BTreeMap<ClientKey, Made>> = Mutex::new(BTreeMap::new());
         let (key, settings) = ((self.url(), confined), Settings::read(*self)?);
         let mut clients = CLIENTS.lock();
         let credentials = match clients.get(&key) {
-            Some((made_with, _, client)) if *made_with == settings => return Ok(client.clone()),
-            Some((_, credentials, _)) if credentials.renew(&settings)? => credentials.clone(),
+            Some((made_with, client)) if *made_with == settings => return Ok(client.clone()),
+            Some((_, old)) if old.credentials.renew(&settings)? => old.credentials.clone(),
             _ => Credentials::new(*self, confined, settings.clone())?,
         };
         let rules = Arc::new(Rules::new(self.service, &settings.entries, confined)?);
-        let connector =
-            Connector { rules, traffic: self.traffic(), credentials: credentials.clone() };
+        let connector = Connector { rules, traffic: self.traffic(), credentials };
         let client = self.build(&settings.options, connector);
         let client = client.map_err(|error| settings.without_secrets(&error))?;
-        clients.insert(key, (settings, credentials, client.clone()));
+        clients.insert(key, (settings, client.clone()));
         Ok(client)
     }
 
@@ -143,7 +143,7 @@ impl Bucket<'_> {
                         .with_credentials(Provider::<AzureCredential>::new(&credentials))
                         .build()?,
                 );
-                let window = Arc::clone(&window);
+                let (window, credentials) = (Arc::clone(&window), credentials.clone());
                 (store.clone(), Some(Arc::new(AzureWrites { store, window, credentials })))
             }
             Service::Web => {
@@ -154,7 +154,11 @@ impl Bucket<'_> {
                 (Arc::new(builder.build()?), None)
             }
         };
-        Ok(Client { store: Arc::new(WindowedStore { inner, window, traffic }), writes })
+        Ok(Client {
+            store: Arc::new(WindowedStore { inner, window, traffic }),
+            writes,
+            credentials,
+        })
     }
 }
 

@@ -49,9 +49,10 @@ pub(super) fn builder(options: &ClientOptions) -> Result<ClientBuilder, BadOptio
     if let Some(url) = value(Key::ProxyUrl) {
         let excluded = value(Key::ProxyExcludes).and_then(|hosts| NoProxy::from_string(&hosts));
         builder = builder.proxy(Proxy::all(url)?.no_proxy(excluded));
-        if let Some(pem) = value(Key::ProxyCaCertificate) {
-            builder = builder.tls_certs_merge([Certificate::from_pem(pem.as_bytes())?]);
-        }
+    }
+    // These are trusted for any server, so AWS's `ca_bundle` is passed in this option too.
+    if let Some(pem) = value(Key::ProxyCaCertificate) {
+        builder = builder.tls_certs_merge(Certificate::from_pem_bundle(pem.as_bytes())?);
     }
     Ok(builder)
 }

@@ -40,6 +40,7 @@ use async_trait::async_trait;
 pub(crate) use self::{
     bucket::{Bucket, Service, canonical_url},
     conditional::{CHECKSUM_METADATA, PlainWrites, checksum_attributes},
+    credentials::NoCredentials,
     guard::Unservable,
     hedging::{BodyPace, Hedging},
     regions::WrongRegion,
@@ -49,7 +50,7 @@ pub(crate) use self::{
 pub use self::{
     conditional::{ConditionalWrites, Upload, UploadKind, UploadPart},
     conflicts::UploadConflict,
-    credentials::credentials_known_to_child,
+    credentials::{FoundOptions, credentials_known_to_child, found_options},
     window::RequestPermit,
 };
 use crate::read::{lookup::Described, shared_lookups::SharedLookups};

@@ -2,7 +2,7 @@
 //!
 //! Many tools truncate the file and then write it, or remove it first. So a file that has just lost
 //! settings counts as half written, and its last whole text is used. `python/gridshift/credential_files.py`
-//! does the same for Python's own requests.
+//! does the same for the file of `GRIDSHIFT_STORES`.
 
 use std::{
     collections::BTreeMap,
@@ -35,7 +35,7 @@ impl Syntax {
             Self::Json => serde_json::from_str::<IgnoredAny>(text).is_ok().into(),
             Self::Ini => text
                 .split_inclusive('\n')
-                .filter(|line| line.contains('=') && line.ends_with('\n'))
+                .filter(|line| line.contains(['=', ':']) && line.ends_with('\n'))
                 .count(),
         }
     }

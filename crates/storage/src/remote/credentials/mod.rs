@@ -9,12 +9,13 @@
 //! **Invariant.** Renewed credentials go only to the server that they were given with, and an
 //! anonymous request never gets any.
 //!
-//! Credentials that a library renews by itself, such as a machine's role, are only passed on. To add
-//! such a library, put its provider into a [`Signer`].
+//! Credentials that a library renews by itself, such as those of a role, are only passed on. To add
+//! such a library, put its provider into a [`Signer`], as [`aws`] does.
 
-mod aws_profile;
+mod aws;
 mod azure_key;
 mod client;
+mod export;
 mod files;
 mod known;
 mod settings;
@@ -35,12 +36,16 @@ use object_store::{
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+pub(crate) use self::aws::NoCredentials;
 use self::known::KNOWN;
-pub use self::known::credentials_known_to_child;
 pub(super) use self::{
     client::RenewingClient,
     settings::{Options, Settings, is_false},
     signer::{BODY_HASH, Signer},
+};
+pub use self::{
+    export::{FoundOptions, found_options},
+    known::credentials_known_to_child,
 };
 use super::Bucket;
 use crate::panics;

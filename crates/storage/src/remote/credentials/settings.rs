@@ -9,7 +9,7 @@ use object_store::{aws::AmazonS3ConfigKey, azure::AzureConfigKey, gcp::GoogleCon
 use serde_json::Value;
 
 use super::{
-    aws_profile,
+    aws::{self, Source},
     files::{self, Syntax},
 };
 use crate::remote::{Bucket, Service, canonical_url, guard::Rules, variant};
@@ -35,6 +35,8 @@ pub(crate) struct Settings {
     pub entries: BTreeMap<String, Options>,
     /// The options of a bucket's client.
     pub options: Options,
+    /// Where a client of S3 gets its credentials.
+    pub(super) aws: Source,
     /// What Google's key file holds. `object_store` reads that file by itself.
     key_file: Option<Value>,
     /// Whether the credentials come from a file, and so can be renewed while this process runs.
@@ -58,9 +60,10 @@ impl Settings {
         entries: BTreeMap<String, Options>,
         has_entry_in_file: bool,
     ) -> Result<Self, String> {
-        let (options, has_keys_of_profile) = bucket.builder_options(entries.values().next())?;
+        let (options, aws) = bucket.builder_options(entries.values().next())?;
         let origin = if entries.is_empty() { bucket.scheme.into() } else { bucket.to_string() };
-        let mut settings = Self { entries, options, key_file: None, is_in_file: false, origin };
+        let mut settings =
+            Self { entries, options, aws, key_file: None, is_in_file: false, origin };
         let has_credentials = if bucket.service == Service::Web {
             let mut names = settings.entries.values().flat_map(Options::keys);
             names.any(|name| name == "query" || name == "authorization")
@@ -71,7 +74,7 @@ impl Settings {
             settings.key_file = google_key_file(&settings.options);
         }
         settings.is_in_file = has_credentials
-            && (has_entry_in_file || has_keys_of_profile || settings.key_file.is_some());
+            && (has_entry_in_file || settings.aws.is_in_file() || settings.key_file.is_some());
         Ok(settings)
     }
 
@@ -104,21 +107,22 @@ impl Settings {
 
 impl Bucket<'_> {
     /// The bucket's own options if it has any, and otherwise the environment's. The two are never
-    /// mixed, so credentials go only to the endpoint that they were given with. Also returns whether
-    /// their keys are those of an AWS profile.
-    fn builder_options(&self, own: Option<&Options>) -> Result<(Options, bool), String> {
-        let mut options = match own {
-            Some(own) => own.clone(),
-            None => self.environment(),
-        };
+    /// mixed, so credentials go only to the endpoint that they were given with.
+    pub(super) fn given_options(&self, own: Option<&Options>) -> Options {
+        own.cloned().unwrap_or_else(|| self.environment())
+    }
+
+    /// The [given options](Self::given_options), with what AWS's settings add to them.
+    fn builder_options(&self, own: Option<&Options>) -> Result<(Options, Source), String> {
+        let mut options = self.given_options(own);
         options.remove(Rules::REDIRECTS);
         options.retain(|name, value| !(name.ends_with("skip_signature") && is_false(value)));
-        let profile =
-            if own.is_some() { options.remove("profile") } else { aws_profile::of_environment() };
-        let has_keys_of_profile = self.service == Service::S3
-            && !self.anonymous
-            && (own.is_none() || profile.is_some())
-            && aws_profile::add(&mut options, profile.as_deref())?;
+        let source = match (own, options.remove("profile")) {
+            _ if self.service != Service::S3 || self.anonymous => Source::Options,
+            (None, _) => aws::complete_environment(&mut options)?,
+            (Some(_), Some(profile)) => aws::complete_entry(&mut options, &profile)?,
+            (Some(_), None) => Source::Options,
+        };
         let is_endpoint = |name: &str| name.contains("endpoint") || name.ends_with("base_url");
         let endpoints = options.iter().filter(|(name, _)| is_endpoint(name));
         let endpoints: Vec<_> = endpoints.map(|(_, url)| url.to_lowercase()).collect();
@@ -140,10 +144,11 @@ impl Bucket<'_> {
                 options.insert("virtual_hosted_style_request".into(), "true".into());
             }
         }
-        Ok((options, has_keys_of_profile))
+        Ok((options, source))
     }
 
-    /// The environment variables that configure this service, under the names of options.
+    /// The environment variables that configure this service, under the names of options. An
+    /// empty one counts as unset.
     fn environment(&self) -> Options {
         let is_option: fn(&str) -> bool = match self.service {
             Service::S3 => |name| is_key::<AmazonS3ConfigKey>(name, "aws_"),
@@ -156,7 +161,7 @@ impl Bucket<'_> {
         let variables = std::env::vars_os().filter_map(|(name, value)| {
             Some((name.to_str()?.to_ascii_lowercase(), value.into_string().ok()?))
         });
-        variables.filter(|(name, _)| is_option(name)).collect()
+        variables.filter(|(name, value)| is_option(name) && !value.is_empty()).collect()
     }
 }
 

@@ -14,7 +14,7 @@ use object_store::{
     gcp::GcpCredentialProvider,
 };
 
-use super::{Settings, azure_key::AccountKey};
+use super::{Settings, aws::RenewingProvider, azure_key::AccountKey};
 use crate::remote::{
     Bucket, Service,
     conditional::failed,
@@ -54,8 +54,11 @@ impl Signer {
                 Service::Web => Self::Web(tokens.1),
                 _ if !settings.is_signed() => Self::Unsigned,
                 Service::S3 => {
-                    let store = bucket.s3_builder(options, tokens)?.build()?;
-                    Self::S3 { provider: store.credentials().clone() }
+                    let provider = match RenewingProvider::of(&settings.aws, options, &tokens)? {
+                        Some(provider) => provider,
+                        None => bucket.s3_builder(options, tokens)?.build()?.credentials().clone(),
+                    };
+                    Self::S3 { provider }
                 }
                 Service::Gcs => {
                     let store = bucket.gcs_builder(options, tokens)?.build()?;
