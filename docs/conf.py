@@ -100,6 +100,23 @@ def complete_page(_app, page: str, source: list[str]):
         source[0] = f"---\nno-search: true\n---\n{source[0]}"
 
 
+SIDEBARS: dict[str, str] = {}
+
+
+def share_sidebar(_app, page: str, _template, context: dict, _doctree):
+    """Draws one sidebar for all journal entries in a folder, since drawing one is slow."""
+    folder, _, name = page.rpartition("/")
+    if folder.startswith("journal") and name != "README":
+        draw = context["toctree"]
+
+        def shared(**options) -> str:
+            if folder not in SIDEBARS:
+                SIDEBARS[folder] = draw(**options)
+            return SIDEBARS[folder]
+
+        context["toctree"] = shared
+
+
 def copy_front_page(app, error):
     if error is None:
         shutil.copy(app.outdir / "README.html", app.outdir / "index.html")
@@ -107,4 +124,5 @@ def copy_front_page(app, error):
 
 def setup(app):
     app.connect("source-read", complete_page)
+    app.connect("html-page-context", share_sidebar, priority=100)  # Before the theme's.
     app.connect("build-finished", copy_front_page)
