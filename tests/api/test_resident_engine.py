@@ -58,6 +58,7 @@ def archive(tmp_path):
         "(x - x.chunk(lat=2, lon=3).mean('time')).isel(lat=slice(1, None)).max('lon')",
         "x.chunk(time=50).rolling(time=5).mean().idxmax('time')",
         "x.isel(time=[0, 1, 300, 301]).resample(time='MS').min()",
+        "(x.mean('lat') - x.max('lat')).std('time') + x.rolling(time=3).sum().min(['time', 'lat'])",
         "gridshift.DataTree.from_dict({'y': x.resample(time='YS').max(), 'm': x.mean('lat')})",
     ],
 )
@@ -188,6 +189,45 @@ def test_what_does_not_fit_in_memory_becomes_a_job():
     median = gridshift.source(synthetic("2019..2019", "60x60")).t2m.median("time")
     assert median._in_memory(None, False, {"memory": "100MiB"}) is None
     assert median.compute(memory="100MiB", threads=2).identical(median.compute())
+
+
+def test_what_no_later_stage_reads_takes_no_memory():
+    x = gridshift.source(synthetic("2019..2019", "20x20")).t2m.chunk(time=-1)
+    for _ in range(12):  # Each step stores 28 MB.
+        x = (x + 1).rolling(time=2, min_periods=1).max()
+    peak = x.max("time")
+    assert peak.plan().bytes_written > 300e6
+    assert peak._in_memory(None, False, {"memory": "300MB", "threads": 1}) is not None
+
+
+def test_stages_that_do_not_read_each_other_run_together(archive, tmp_path, no_jobs):
+    def meeting(own, other):
+        def peak(values, axis):
+            (tmp_path / own).touch()
+            while not (tmp_path / other).exists():
+                time.sleep(0.01)
+            return np.nanmax(values, axis)
+
+        return x.reduce(gridshift.function(untried(peak), timeout=120), "time")
+
+    no_jobs()
+    x = gridshift.source(archive).t2m
+    total = (meeting("a", "b") + meeting("b", "a")).compute(threads=2, memory="2GiB")
+    np.testing.assert_array_equal(total, 2 * x.max("time").compute())
+
+
+@pytest.mark.parametrize("dims", [("time", "lat", "lon"), ("lat", "time", "lon")])
+def test_a_large_operand_reaches_the_engine_beside_its_plan(dims, cluster, tmp_path, no_jobs):
+    x = gridshift.source(synthetic("2019..2019", "4x6")).t2m
+    values = x.compute()
+    operand = values.copy(data=np.random.default_rng(0).random(x.shape)).transpose(*dims)
+    expected = (values * operand).max("time")
+    lazy = (x * operand).max("time")
+    np.testing.assert_array_equal(
+        lazy.compute(cluster=cluster.location, temp_store=tmp_path), expected
+    )
+    no_jobs()
+    np.testing.assert_array_equal(lazy.compute(), expected)
 
 
 @pytest.mark.parametrize("suffix", [".nc", ".zarr"])

@@ -24,6 +24,7 @@ IMPORTED_BY, VALUE, calls = os.getpid(), {value}, []
 def package(tmp_path, monkeypatch):
     """An installed package that knows which process has imported it."""
     (site := tmp_path / "site-packages").mkdir()
+    (site / "__pycache__").mkdir()  # A server forks no more once a folder on the path has changed.
     (site / "marked.py").write_text(PACKAGE.format(value=1))
     monkeypatch.setenv("PYTHONPATH", str(site))
     monkeypatch.syspath_prepend(site)
@@ -60,6 +61,15 @@ def test_jobs_share_the_imports_and_no_state(package, of_each_tile):
 
     assert len({*of_each_tile(importer), *of_each_tile(importer)}) == 1
     assert of_each_tile(lambda: len(package.calls)) == [0, 0]
+
+
+def test_the_imports_for_compute_begin_with_the_trial(package):
+    t2m = gs.source("synth://?years=2019&grid=2x1")["t2m"].isel(time=slice(3))
+    udf = gs.function(lambda values: values * 0.0 + package.IMPORTED_BY, setup=None)
+    lazy = gs.apply_ufunc(udf, t2m, dask="parallelized", output_dtypes=[float])
+    started = {own.pid for own in psutil.Process().children(recursive=True)}
+
+    assert int(lazy.compute().max()) in started
 
 
 def test_two_jobs_draw_other_numbers(package, of_each_tile):

@@ -94,6 +94,16 @@ def shifted(lib, sim, ref, func=lambda own: own):
     )
 
 
+def test_a_loop_over_few_cells_is_shared_by_several_processes():
+    x = gridshift.source("synth://?years=2019&grid=12x16")["t2m"].isel(time=slice(12))
+    peak = gridshift.apply_ufunc(
+        max, x, input_core_dims=[["time"]], vectorize=True, output_dtypes=["f4"]
+    )
+
+    assert peak.plan().tiles >= 6
+    np.testing.assert_array_equal(peak.compute(threads=2), x.max("time").compute())
+
+
 def test_a_dimension_that_one_argument_has_keeps_its_dates_and_can_be_chunked(tmp_path, cluster):
     sim, lazy_sim = stored(tmp_path, "sim", ["time", "lat"], [7, 4])
     ref, lazy_ref = stored(tmp_path, "obs_", ["lat", "t_ref"], [1, 30])

@@ -116,6 +116,9 @@ enum Command {
     /// Print the result of a request that fits in memory, for the Python package
     #[command(hide = true)]
     Compute(Box<compute::ComputeCommand>),
+    /// Begin to import the modules of a function that `compute` may call, for the Python package
+    #[command(hide = true)]
+    StartImports(commands::imports::StartImportsCommand),
     /// Run the commands that arrive on stdin, for the Python package
     #[command(hide = true)]
     Serve,
@@ -221,13 +224,19 @@ fn execute(command: Command, output: Output) -> anyhow::Result<ExitState> {
         Command::Allow(allow) => allow.execute(output).await,
         Command::Schema(schema) => schema.execute(output).await,
         Command::Compute(compute) => compute.execute(output).await,
+        Command::StartImports(start) => Ok(start.execute(output)),
         Command::Sandbox | Command::Serve => anyhow::bail!("this needs a process of its own"),
     };
     if matches!(command, Command::Serve) {
-        for arguments in serve::requests()? {
+        for serve::Request { arguments, attachments } in serve::requests()? {
             match parse_arguments(["gridshift".into()].into_iter().chain(arguments)) {
-                Ok(Cli { command, output, .. }) => (runtime.block_on(run(command, output)))
-                    .unwrap_or_else(|error| output.error(&error, false)),
+                Ok(Cli { mut command, output, .. }) => {
+                    if let Command::Compute(compute) = &mut command {
+                        compute.attachments = attachments;
+                    }
+                    (runtime.block_on(run(command, output)))
+                        .unwrap_or_else(|error| output.error(&error, false))
+                }
                 Err(error) => output::report_usage_error(error),
             };
         }

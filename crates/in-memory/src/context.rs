@@ -30,7 +30,7 @@ pub(crate) struct Context {
     pub fetch_limits: FetchLimits,
     /// The memory in which the sources of ended batches have worked.
     pub spare_work: Mutex<Vec<Vec<u8>>>,
-    /// The children that have run the current stage's function. There is at most one for each thread.
+    /// The children that have run a function of the current wave. There is at most one for each thread.
     pub idle_children: Mutex<Vec<PythonChild>>,
     /// Is cancelled at the first failure.
     pub failed: CancellationToken,
@@ -68,6 +68,19 @@ impl Context {
             runtime: Handle::current(),
             failure: Mutex::default(),
         }
+    }
+
+    /// Checks that the outputs of `stage` are complete, and frees those that are no results.
+    pub fn release(&self, stage: usize) -> Result<(), Declined> {
+        let planned = &self.plan.physical.stages()[stage].outputs;
+        for (output, values) in planned.iter().zip(&self.outputs[stage]) {
+            if !values.is_complete() {
+                return Err(Declined::Internal("a tile is missing".into()));
+            } else if output.result.is_none() {
+                values.free();
+            }
+        }
+        Ok(())
     }
 
     pub fn fail(&self, failure: Declined) {

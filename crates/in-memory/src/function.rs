@@ -12,7 +12,8 @@ use parking_lot::Mutex;
 
 use crate::{Declined, context::Context};
 
-/// The fork servers of the last question that had any. Each ends by itself when it has long been idle.
+/// The fork servers of the last question that had any, or the one started for the next. Each ends by
+/// itself when it has long been idle.
 static SERVERS: Mutex<Vec<Arc<ForkServer>>> = Mutex::new(Vec::new());
 
 /// A child of `plan` for each set of modules that its functions import.
@@ -43,6 +44,24 @@ pub(crate) fn start_servers(plan: &JobPlan) {
     }
 }
 
+/// Has the modules of `spec` imported for a question that may follow. That ends the other servers.
+pub fn start_server_early(spec: &ChildSpec) {
+    let mut servers = SERVERS.lock();
+    if !servers.iter().any(|own| own.serves(spec)) {
+        servers.clear();
+        servers.extend(ForkServer::start(spec, ()).ok());
+    }
+}
+
+/// An idle child that suits `spec`. Otherwise it ends the oldest, whose place a new child then takes.
+fn take_idle(context: &Context, spec: &ChildSpec) -> Option<PythonChild> {
+    let mut idle = context.idle_children.lock();
+    let at = idle.iter().rposition(|child| child.spec().covers(spec)).unwrap_or(0);
+    let child = (at < idle.len()).then(|| idle.remove(at));
+    drop(idle);
+    child.filter(|child| child.spec().covers(spec))
+}
+
 /// Has `gather` write the arguments of `tile`, calls the function of `task`, and fills the `chunks`.
 pub(crate) fn finish(
     context: &Context,
@@ -51,8 +70,8 @@ pub(crate) fn finish(
     gather: impl FnOnce(&mut [&mut [u8]]) -> Result<TileCounts, Declined>,
     chunks: &mut [&mut [u8]],
 ) -> Result<TileCounts, Declined> {
-    let (spec, idle) = (child_spec(task, function, 0), context.idle_children.lock().pop());
-    let idle = idle.filter(|child| child.spec().covers(&spec));
+    let spec = child_spec(task, function, 0);
+    let idle = take_idle(context, &spec);
     let server = SERVERS.lock().iter().find(|own| own.serves(&spec)).cloned();
     let child = idle.map_or_else(|| PythonChild::new(spec, server), Ok);
     let mut child = child.map_err(|error| Declined::Internal(error.to_string()))?;

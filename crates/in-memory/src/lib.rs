@@ -25,15 +25,15 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use gridshift_failure::Failure;
-use gridshift_formats::{CatalogQuery, attachments_of, open_catalog, preview};
-use gridshift_plan::{LogicalPlan, PhysicalPlan, SubShuffle};
+use gridshift_formats::{CatalogQuery, open_catalog, preview};
+use gridshift_plan::{LogicalPlan, PhysicalPlan};
 use gridshift_scheduler::{CommitTally, JobPlan};
 use gridshift_storage::{Counts, Location, RecentSince};
 use parking_lot::Mutex;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
-pub use crate::tiled::TiledArray;
-use crate::{context::Context, sizing::Batching, stores::Stores};
+use crate::{context::Context, sizing::Wave, stores::Stores};
+pub use crate::{function::start_server_early, tiled::TiledArray};
 
 /// How often progress is reported.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
@@ -87,8 +87,7 @@ pub enum Declined {
 /// A planned request that fits its budget.
 pub struct Question {
     context: Arc<Context>,
-    /// The sub-shuffles of each stage, and how they are read.
-    stages: Vec<(Vec<SubShuffle>, Batching)>,
+    waves: Vec<Wave>,
     metadata: Vec<(String, Bytes)>,
     threads: usize,
 }
@@ -116,11 +115,14 @@ pub struct AnswerArray {
 }
 
 impl Question {
-    /// Reads the metadata of `source`, and plans `request`. The outer error is one that a job would
-    /// have too. Metadata can ask for any amount of memory, so the caller must limit that.
+    /// Reads the metadata of `source`, and plans `request`, whose large literals have the chunks in
+    /// `attachments`. The outer error is one that a job would have too.
+    ///
+    /// Metadata can ask for any amount of memory, so the caller must limit that.
     pub async fn plan(
         source: &Location,
         request: &LogicalPlan,
+        attachments: Vec<Bytes>,
         budget: Budget,
     ) -> gridshift_formats::Result<Result<Self, Declined>> {
         let (stores, recent_since) = (Stores::default(), RecentSince::ago(budget.settle_time));
@@ -134,12 +136,15 @@ impl Question {
         // The descriptors now also cover the coordinates that were copied into the result.
         let mut plan = JobPlan::bind(&*catalog, physical, &stores)?;
         if plan.has_tables() {
-            let folder = stores.folder_with(attachments_of(request)?).await;
+            let folder = match thread_pool(budget.threads) {
+                Ok(pool) => stores.folder_with(attachments, &pool).await,
+                Err(declined) => return Ok(Err(declined)),
+            };
             plan = plan.with_attachments(&folder).with_tables(&stores, &folder).await?;
         }
-        Ok(sizing::stages(&plan, &stores, budget).map(|stages| {
+        Ok(sizing::waves(&plan, &stores, budget).map(|waves| {
             let context = Arc::new(Context::new(plan, stores, recent_since, budget));
-            Self { context, stages, metadata, threads: budget.threads }
+            Self { context, waves, metadata, threads: budget.threads }
         }))
     }
 
@@ -148,7 +153,8 @@ impl Question {
     pub async fn answer(self, progress: impl Fn(u64, u64)) -> Result<Answer, Declined> {
         let context = self.context.clone();
         let planned_bytes = context.plan.physical.bytes_read();
-        let sub_shuffles = self.stages.iter().flat_map(|(sub_shuffles, _)| sub_shuffles);
+        let stages = self.waves.iter().flat_map(|wave| &wave.stages);
+        let sub_shuffles = stages.flat_map(|(sub_shuffles, _)| sub_shuffles);
         let inputs: f64 = sub_shuffles.map(|sub_shuffle| f64::from(sub_shuffle.inputs())).sum();
         let mut computing = tokio::task::spawn_blocking(move || self.compute());
         loop {
@@ -169,13 +175,16 @@ impl Question {
         let (context, pool) = (&*self.context, thread_pool(self.threads)?);
         let mut records = Vec::new();
         function::start_servers(&context.plan);
-        for (sub_shuffles, batching) in self.stages {
+        for Wave { stages, last_read } in self.waves {
             pool.in_place_scope(|scope| {
-                let start = |sub_shuffle| sub_shuffle::start(context, scope, sub_shuffle, batching);
-                records.extend(sub_shuffles.into_iter().map_while(start));
+                for (sub_shuffles, batching) in stages {
+                    let start = |own| sub_shuffle::start(context, scope, own, batching);
+                    records.extend(sub_shuffles.into_iter().map_while(start));
+                }
             });
             context.idle_children.lock().clear();
             context.check()?;
+            last_read.into_iter().try_for_each(|stage| context.release(stage))?;
         }
         versions::check_unchanged(context, &pool, &records)?;
 

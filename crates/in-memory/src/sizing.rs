@@ -1,12 +1,14 @@
-//! Whether a plan fits its budget, and how its inputs are cut into batches.
+//! Whether a plan fits its budget, which stages run together, and how their inputs are cut into batches.
+
+use std::ops::Range;
 
 use gridshift_grid::index::total;
-use gridshift_plan::{PhysicalPlan, SubShuffle};
+use gridshift_plan::{Origin, PhysicalPlan, Stage, SubShuffle};
 use gridshift_reduce::{ExchangeOptions, TileCosts};
 use gridshift_scheduler::JobPlan;
 use gridshift_shuffle::{Task, child_bytes};
 
-use crate::{Budget, Declined, function, stores::Stores};
+use crate::{Budget, Declined, TiledArray, function, stores::Stores};
 
 /// The decoded input that a thread holds at once, unless one chunk is larger.
 const ROUND_BYTES: u64 = 8 << 20;
@@ -90,8 +92,10 @@ pub(crate) fn work_bytes(costs: &TileCosts) -> u64 {
 
 /// The memory that is held from the first stage to the last.
 fn held_bytes(plan: &PhysicalPlan) -> u64 {
+    let outputs = plan.stages().iter().flat_map(TiledArray::sizes);
+    let results = outputs.filter(|size| size.is_result).map(|size| size.element_bytes);
     total([
-        plan.result_bytes().saturating_mul(RESULT_COPIES),
+        total(results).saturating_mul(RESULT_COPIES),
         plan.input_chunks().saturating_mul(INPUT_RECORD_BYTES),
         plan.sub_shuffles().saturating_mul(SUB_SHUFFLE_RECORD_BYTES),
     ])
@@ -111,18 +115,108 @@ pub(crate) fn check_totals(plan: &PhysicalPlan, budget: Budget) -> Result<(), De
     }
 }
 
-/// The sub-shuffles and the batching of each stage, if all stages fit `budget`.
-pub(crate) fn stages(
+/// Consecutive stages that run together, since none reads another. Small stages would leave threads idle.
+pub(crate) struct Wave {
+    /// The sub-shuffles of each stage, and how they are read.
+    pub stages: Vec<(Vec<SubShuffle>, Batching)>,
+    /// The stages that no later wave reads, so that their intermediate outputs can be freed after this one.
+    pub last_read: Vec<usize>,
+}
+
+/// The memory that some stages need while they run.
+#[derive(Clone, Copy, Default)]
+struct WorkingMemory {
+    thread_bytes: u64,
+    child_bytes: u64,
+    /// How many tiles a function is called on.
+    calls: u64,
+    block_bytes: u64,
+}
+
+impl WorkingMemory {
+    /// The need of these stages beside `other` ones. A thread works for one at a time, with one child.
+    fn beside(self, other: Self) -> Self {
+        Self {
+            thread_bytes: self.thread_bytes.max(other.thread_bytes),
+            child_bytes: self.child_bytes.max(other.child_bytes),
+            calls: total([self.calls, other.calls]),
+            block_bytes: total([self.block_bytes, other.block_bytes]),
+        }
+    }
+
+    fn bytes(self, threads: u64) -> u64 {
+        total([
+            self.thread_bytes.saturating_mul(threads),
+            self.child_bytes.saturating_mul(self.calls.min(threads)),
+            self.block_bytes,
+        ])
+    }
+}
+
+/// The earlier stages that `stage` reads.
+fn stages_read(stage: &Stage) -> impl Iterator<Item = usize> {
+    stage.pipeline.leaves().into_iter().filter_map(|input| match input.origin {
+        Origin::Stage { stage, .. } => Some(stage),
+        _ => None,
+    })
+}
+
+/// For each stage of `plan`, the last one that reads it, or else the stage itself.
+fn last_readers(plan: &PhysicalPlan) -> Vec<usize> {
+    let mut last_readers: Vec<_> = (0..plan.stages().len()).collect();
+    for (reader, stage) in plan.stages().iter().enumerate() {
+        stages_read(stage).for_each(|read| last_readers[read] = reader);
+    }
+    last_readers
+}
+
+/// Cuts the stages of `plan`, which have these `needs`, into waves that fit `budget` (journal 4641).
+fn cut_into_waves(
+    plan: &JobPlan,
+    needs: &[WorkingMemory],
+    budget: Budget,
+) -> Result<Vec<Range<usize>>, Declined> {
+    let (stages, last_readers) = (plan.physical.stages(), last_readers(&plan.physical));
+    let intermediate_bytes = |stage| {
+        total(TiledArray::sizes(stage).filter(|size| !size.is_result).map(|size| size.buffer_bytes))
+    };
+    let intermediates: Vec<_> = stages.iter().map(intermediate_bytes).collect();
+    let held = total([held_bytes(&plan.physical), function::server_bytes(plan)]);
+    let fits = |wave: Range<usize>| {
+        let live = (0..wave.end).filter(|&stage| last_readers[stage] >= wave.start);
+        let live = total(live.map(|stage| intermediates[stage]));
+        let working =
+            needs[wave].iter().fold(WorkingMemory::default(), |all, own| all.beside(*own));
+        total([held, live, working.bytes(budget.threads as u64)]) <= budget.memory_bytes
+    };
+    let mut waves = Vec::<Range<usize>>::new();
+    for (number, stage) in stages.iter().enumerate() {
+        let may_join = |wave: &&mut Range<usize>| {
+            stages_read(stage).all(|read| read < wave.start) && fits(wave.start..number + 1)
+        };
+        if let Some(wave) = waves.last_mut().filter(may_join) {
+            wave.end += 1;
+        } else if fits(number..number + 1) {
+            waves.push(number..number + 1);
+        } else {
+            return Err(Declined::TooLarge("memory"));
+        }
+    }
+    Ok(waves)
+}
+
+/// The waves of `plan`, if all its stages fit `budget`.
+pub(crate) fn waves(
     plan: &JobPlan,
     stores: &Stores,
     budget: Budget,
-) -> Result<Vec<(Vec<SubShuffle>, Batching)>, Declined> {
+) -> Result<Vec<Wave>, Declined> {
     let (physical, threads) = (&plan.physical, budget.threads as u64);
     let mut stages = vec![(Vec::new(), None); physical.stages().len()];
     for sub_shuffle in (0..physical.sub_shuffles()).map(|index| physical.sub_shuffle(index)) {
         stages[sub_shuffle.stage].0.push(sub_shuffle);
     }
-    let of_servers = function::server_bytes(plan);
+    let mut needs = vec![WorkingMemory::default(); stages.len()];
     for task in plan.largest() {
         let (sub_shuffles, batching) = &mut stages[task.sub_shuffle.stage];
         let inputs = total(sub_shuffles.iter().map(|own| own.inputs().into()));
@@ -133,18 +227,17 @@ pub(crate) fn stages(
         let of_thread = of_thread + of_source.total_bytes(batching.round_inputs.into());
         // A thread begins a batch only if no tile waits, so each has at most one sub-shuffle under way.
         let under_way = (sub_shuffles.len() as u64).min(threads + 1);
-        let children = total(sub_shuffles.iter().map(|own| own.tiles().into())).min(threads);
         let of_child = child_bytes(&task, &task.sub_shuffle.largest_tile());
-        let bytes = [
-            of_thread.saturating_mul(threads),
-            of_child.saturating_mul(children),
-            blocks.saturating_mul(under_way),
-            of_servers,
-        ];
-        if total(bytes).saturating_add(held_bytes(physical)) > budget.memory_bytes {
-            return Err(Declined::TooLarge("memory"));
-        }
+        let tiles = total(sub_shuffles.iter().map(|own| own.tiles().into()));
+        let need = &mut needs[task.sub_shuffle.stage];
+        *need = WorkingMemory {
+            thread_bytes: need.thread_bytes.max(of_thread),
+            child_bytes: need.child_bytes.max(of_child),
+            calls: if of_child > 0 { tiles } else { 0 },
+            block_bytes: need.block_bytes.max(blocks.saturating_mul(under_way)),
+        };
     }
+    let waves = cut_into_waves(plan, &needs, budget)?;
     if physical.bytes_read() > MAX_FETCHED_BYTES * threads {
         // Attachments, such as weights, are in this process's memory.
         for (array, _) in plan.arrays_read().into_iter().filter(|(array, _)| !array.is_attached()) {
@@ -155,6 +248,12 @@ pub(crate) fn stages(
         }
     }
     let sized = |(sub_shuffles, batching): (_, Option<_>)| Some((sub_shuffles, batching?));
-    let stages: Option<_> = stages.into_iter().map(sized).collect();
-    stages.ok_or_else(|| Declined::Internal("a stage has no sub-shuffle".into()))
+    let stages: Option<Vec<_>> = stages.into_iter().map(sized).collect();
+    let stages = stages.ok_or_else(|| Declined::Internal("a stage has no sub-shuffle".into()))?;
+    let (mut stages, last_readers) = (stages.into_iter(), last_readers(physical));
+    let wave = |own: Range<usize>| Wave {
+        stages: stages.by_ref().take(own.len()).collect(),
+        last_read: (0..own.end).filter(|&stage| own.contains(&last_readers[stage])).collect(),
+    };
+    Ok(waves.into_iter().map(wave).collect())
 }

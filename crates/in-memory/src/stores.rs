@@ -7,6 +7,7 @@ use bytes::Bytes;
 use gridshift_formats::attachment_name;
 use gridshift_storage::{Location, ObjectReader, OsStores, Result, StoreProvider};
 use object_store::{ObjectStore, ObjectStoreExt, memory::InMemory, prefix::PrefixStore};
+use rayon::{ThreadPool, prelude::*};
 
 /// The folder in memory. No file and no object has an address with this scheme.
 const FOLDER: &str = "synth://in-memory";
@@ -17,11 +18,12 @@ const FOLDER: &str = "synth://in-memory";
 pub(crate) struct Stores(Arc<InMemory>);
 
 impl Stores {
-    /// The folder in memory, once it holds these `attachments`.
-    pub async fn folder_with(&self, attachments: Vec<Bytes>) -> Location {
-        for bytes in attachments {
-            let key = attachment_name(&bytes).into();
-            self.0.put(&key, bytes.into()).await.expect("memory does not fail");
+    /// The folder in memory, once it holds these `attachments`. The `pool` hashes them.
+    pub async fn folder_with(&self, attachments: Vec<Bytes>, pool: &ThreadPool) -> Location {
+        let names: Vec<_> =
+            pool.install(|| attachments.par_iter().map(|bytes| attachment_name(bytes)).collect());
+        for (name, bytes) in names.into_iter().zip(attachments) {
+            self.0.put(&name.into(), bytes.into()).await.expect("memory does not fail");
         }
         FOLDER.parse().expect("it is a URL")
     }

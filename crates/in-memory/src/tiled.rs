@@ -12,9 +12,10 @@ use gridshift_grid::{
     AxisChunks, Dtype, Input, Region,
     index::{BoxPoints, length, product, ravel, unravel},
 };
-use gridshift_plan::Output;
-use gridshift_runtime::Buffer;
+use gridshift_plan::{Output, Stage};
+use gridshift_runtime::{Buffer, size_class};
 use gridshift_storage::Version;
+use parking_lot::RwLock;
 
 /// An array is written in slabs of about this size, which stay in the processor's cache.
 const SLAB_BYTES: u64 = 512 << 10;
@@ -28,17 +29,52 @@ pub struct TiledArray {
     origin: Vec<u64>,
     /// The stage's axis for each of the last axes.
     stage_axes: Vec<usize>,
-    /// The chunk of each tile in C order, once that is finished.
-    chunks: Vec<OnceLock<Buffer>>,
+    /// The chunk of each tile in C order, once that is finished. Empty once the array is freed.
+    chunks: RwLock<Vec<OnceLock<Buffer>>>,
+}
+
+/// The size of one output of a stage.
+pub(crate) struct OutputSize {
+    /// Whether the user gets it. Otherwise only later stages read it.
+    pub is_result: bool,
+    pub element_bytes: u64,
+    /// The most that the buffers of its chunks take, with their padding.
+    pub buffer_bytes: u64,
+}
+
+/// The tiles of each axis of `output`, and the index of its first cell.
+fn axes_of(output: &Output) -> impl Iterator<Item = (AxisChunks, u64)> {
+    let layers = output.layer_axes.iter().map(|&(_, len)| (AxisChunks::regular(len, len), 0));
+    layers.chain(output.axes.iter().map(|&at| (output.tiles[at].clone(), output.origin[at])))
 }
 
 impl TiledArray {
     pub(crate) fn new(output: &Output, dtype: Dtype) -> Self {
-        let layers = output.layer_axes.iter().map(|&(_, len)| (AxisChunks::regular(len, len), 0));
-        let of_stage = output.axes.iter().map(|&at| (output.tiles[at].clone(), output.origin[at]));
-        let (tiles, origin): (Vec<_>, _) = layers.chain(of_stage).unzip();
+        let (tiles, origin): (Vec<_>, _) = axes_of(output).unzip();
         let chunks = (0..product(tiles.iter().map(AxisChunks::count))).map(|_| OnceLock::new());
-        Self { dtype, tiles, origin, stage_axes: output.axes.clone(), chunks: chunks.collect() }
+        let chunks = RwLock::new(chunks.collect());
+        Self { dtype, tiles, origin, stage_axes: output.axes.clone(), chunks }
+    }
+
+    /// The size that each output of `stage` will have.
+    pub(crate) fn sizes(stage: &Stage) -> impl Iterator<Item = OutputSize> {
+        stage.outputs.iter().zip(stage.pipeline.outputs()).map(|(output, (array, _))| {
+            let volume = |length: fn(&AxisChunks) -> u64| {
+                product(axes_of(output).map(|(tiles, _)| length(&tiles)))
+            };
+            let bytes = |elements| product([elements, array.dtype.bytes() as u64]);
+            let chunk_bytes = size_class(bytes(volume(AxisChunks::longest)).min(u64::MAX / 4));
+            OutputSize {
+                is_result: output.result.is_some(),
+                element_bytes: bytes(volume(AxisChunks::extent)),
+                buffer_bytes: product([volume(AxisChunks::count), chunk_bytes]),
+            }
+        })
+    }
+
+    /// Gives back the memory of an array that nobody will read again.
+    pub(crate) fn free(&self) {
+        self.chunks.write().clear();
     }
 
     /// The type of the elements.
@@ -57,12 +93,12 @@ impl TiledArray {
         let index: Vec<_> = layers.chain(self.stage_axes.iter().map(|&at| index[at])).collect();
         assert_eq!(chunk.len(), self.stored(&index).elements() as usize * self.dtype.bytes());
         let number = ravel(index.into_iter().zip(self.tiles.iter().map(AxisChunks::count)));
-        assert!(self.chunks[number as usize].set(chunk).is_ok(), "a tile is finished once");
+        assert!(self.chunks.read()[number as usize].set(chunk).is_ok(), "a tile is finished once");
     }
 
     /// Whether every tile is there.
     pub(crate) fn is_complete(&self) -> bool {
-        self.chunks.iter().all(|chunk| chunk.get().is_some())
+        self.chunks.read().iter().all(|chunk| chunk.get().is_some())
     }
 
     /// The cells that the chunk with this `index` stores, with its padding.
@@ -76,9 +112,10 @@ impl TiledArray {
         let Some(inside) = wanted.intersect(&whole) else { return };
         let axes = self.tiles.iter().zip(&inside.0);
         let overlapped = axes.map(|(tiles, cells)| (tiles.chunks_in(cells.clone()), tiles.count()));
+        let chunks = self.chunks.read();
         for number in BoxPoints::new(overlapped) {
             let index = unravel(number.into(), self.tiles.iter().map(AxisChunks::count));
-            let chunk = self.chunks[number as usize].get().expect("the array is complete");
+            let chunk = chunks[number as usize].get().expect("the array is complete");
             let stored = self.stored(&index);
             if let Some(common) = stored.intersect(&inside) {
                 copy_box(&common.0, (&stored.0, chunk), (&wanted.0, into));

@@ -21,8 +21,7 @@ pub(crate) fn check_unchanged(
                 block_on(array.check_unchanged(&context.stores))?;
             }
         }
-        let is_complete = context.outputs.iter().flatten().all(|output| output.is_complete());
-        is_complete.then_some(()).ok_or_else(|| Declined::Internal("a tile is missing".into()))
+        Ok(())
     });
     pool.install(|| records.par_iter().for_each(|record| check_inputs(context, record)));
     context.check()

@@ -3,8 +3,9 @@
 from __future__ import annotations
 
 import functools
+import math
 from collections.abc import Callable, Collection, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from types import FunctionType
 from typing import Any, Literal
 
@@ -20,6 +21,11 @@ from gridshift.api.units import QUANTITY, without
 from gridshift.errors import RequestRefused
 from gridshift.udf import adapters
 from gridshift.udf.function import Function, function
+
+_LOOP_BLOCKS = 64
+_LOOP_BLOCK_CELLS = 32, 256
+"""A loop in Python may take long for each cell, so few cells are cut into `_LOOP_BLOCKS` blocks of
+such a size. The engine's own tiles have at least 256 cells."""
 
 
 @or_xarrays
@@ -185,6 +191,8 @@ class _Call:
         signature, arguments, udf = self._signature, self._arguments, self._signature.udf
         cut = [dim for dim in self._loop_dims if signature.may_cut and dim in arguments.sizes]
         lengths = arguments.sizes | dict.fromkeys(cut, 1)
+        if signature.vectorize:
+            udf = replace(udf, block_elements=self._loop_block_elements(cut))
         sample, adapter = (
             function_call.small_sample(arguments.stand_ins(), lengths),
             self._adapter(),
@@ -220,6 +228,14 @@ class _Call:
         for array, template in zip(arrays, templates, strict=True):
             array._is_named = template.name is not None
         return arrays
+
+    def _loop_block_elements(self, cut: Collection[str]) -> int | None:
+        """The block of a vectorized function. None if the engine's own tiles are many enough."""
+        sizes, (fewest, most) = self._arguments.sizes, _LOOP_BLOCK_CELLS
+        cells = max(math.prod(sizes[dim] for dim in cut) // _LOOP_BLOCKS, fewest)
+        each = ({*array.names.values()}.difference(cut) for array in self._arguments.arrays)
+        cell_elements = sum(math.prod(sizes[dim] for dim in core) for core in each)
+        return cells * cell_elements if cells < most else None
 
     def _templates(
         self, dtypes: Sequence[DTypeLike], sizes: Mapping[str, int]

@@ -134,7 +134,9 @@ class Computation(Request):
         plan, budgets = self._split_undecoded(options | WHOLE_AND_COMPACT, purpose="compute")
         limit = _MAX_INPUT_BYTES if cluster is None else _MAX_INPUT_BYTES_BESIDE_CLUSTER
         flags = engine.flags(budgets | {"max_input": limit, "functions": cluster is None})
-        return in_memory.computed(self._source, plan, flags, progress)
+        carried = logical_plan.with_all_inputs(node for node, _ in self._carried_outputs(True))
+        attachments = {chunk for node in self._nodes() | carried for chunk in node.attachments}
+        return in_memory.computed(self._source, plan, [*attachments], flags, progress)
 
     def _loaded(
         self, parts: Mapping[str, xr.Dataset], companions: Mapping[str, xr.DataArray]

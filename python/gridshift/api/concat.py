@@ -146,7 +146,7 @@ def check_are_options(function: str, names: Iterable[str]) -> None:
 def are_one_variable(variables: Sequence[Variable], merges_calls: bool = False) -> bool:
     """Whether all `variables` are made in the same way from the same sources."""
     nodes = [variable.node for variable in in_one_source(variables)]
-    _, indices = logical_plan.operators(nodes, merges_calls=merges_calls)
+    _, indices = logical_plan.operators(nodes, merges_calls=merges_calls, with_attachments=False)
     return len(set(indices)) == 1
 
 

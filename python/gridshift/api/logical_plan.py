@@ -5,6 +5,7 @@ docs/reference.md describes the JSON format.
 
 from __future__ import annotations
 
+import base64
 import json
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
@@ -53,8 +54,8 @@ class Node:
     """For a literal, the attribute of that name, which says how its values were computed."""
     is_finite: bool = False
     """For a literal, whether it is known to hold no infinity."""
-    attachments: Sequence[str] = field(default=(), repr=False)
-    """For a large literal, the `data` of its chunks."""
+    attachments: Sequence[bytes] = field(default=(), repr=False)
+    """For a large literal, its compressed chunks."""
     opened: Opened | None = None
     """For a scan, what its source was like when it was opened."""
     intervals: Mapping[str, Any] | None = None
@@ -135,9 +136,9 @@ def operators(
 ) -> tuple[list[dict[str, Any]], list[int]]:
     """The distinct operators that `nodes` need, in order, and the index of each node.
 
-    A plan that is not run can do without its attachments: the values of its large literals.
+    Only a job needs the plan with its attachments: the values of its large literals.
     """
-    attachments: dict[int, Sequence[str]] = {}
+    attachments: dict[int, Sequence[bytes]] = {}
     by_text: dict[str, int] = {}
     by_node: dict[Node, int] = {}
     calls: dict[str, list[int]] = {}
@@ -174,7 +175,8 @@ def operators(
         raise RequestRefused("this has too many steps\n  Store a part of it first.") from None
     listed = [json.loads(text) for text in by_text]
     for place, data in attachments.items():
-        listed[place]["values"]["attached"]["data"] = data
+        texts = [base64.b64encode(chunk).decode() for chunk in data]
+        listed[place]["values"]["attached"]["data"] = texts
     return listed, indices
 
 

@@ -7,7 +7,7 @@ import contextlib
 import hashlib
 import itertools
 import zlib
-from collections.abc import Callable, Hashable, Mapping
+from collections.abc import Callable, Collection, Hashable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from typing import TYPE_CHECKING, Any
@@ -36,6 +36,8 @@ _MAX_TEXT_BYTES = 5 << 20
 _MAX_SENT_BYTES = 128 << 10
 """Larger values are attached: they are stored with the job, and not sent in its request."""
 _ATTACHED_CHUNK_BYTES = 512 << 10
+_MAP_CELLS = 1 << 14
+"""Up to so many maps of at least this size get chunks of their own, which fit any source's."""
 _ABOUT_STORED_VALUES = {
     *("_FillValue", "missing_value", "scale_factor", "add_offset"),
     *("actual_range", "valid_range", "valid_min", "valid_max"),
@@ -146,7 +148,12 @@ def _literal(
         raise too_large
     for name, coordinate in coordinates.items():
         check_are_plain(name, coordinate)
-    numbers = _numbers(values.values, {}, is_attached=values.nbytes > _MAX_SENT_BYTES)
+    if values.nbytes > _MAX_SENT_BYTES:
+        indexes = enumerate(map(coordinates.get, values.dims))
+        dated = [axis for axis, labels in indexes if labels is not None and _has_dates(labels)]
+        numbers, data = _attached(values.values, dated)
+    else:
+        numbers, data = _numbers(values.values, {}), []
     labels = {str(name): _labels(name, coordinate) for name, coordinate in coordinates.items()}
     arrays = (array["numbers"] for array in (numbers, *labels.values()) if "numbers" in array)
     if any(len(array["data"]) > _MAX_TEXT_BYTES for array in arrays):
@@ -154,10 +161,13 @@ def _literal(
     dims = tuple(map(str, values.dims)) or (DUMMY_DIM,)
     auxiliary = {str(name): it.dims for name, it in coordinates.items() if it.dims != (name,)}
     fields = {"dims": dims, "shape": values.shape or (1,), "values": numbers, "coordinates": labels}
-    data = numbers.get("attached", {}).pop("data", ())
     node = Node("literal", {**fields, "coordinate_dims": auxiliary or None}, attachments=data)
     node = label_notes.noted(node, label_notes.notes_for(coordinates))
     return Variable("", node, LITERAL_NAME, dims, values.dtype == bool)
+
+
+def _has_dates(coordinate: AnyVariable) -> bool:
+    return coordinate.dtype.kind == "M" or hasattr(coordinate.values.flat[0], "calendar")
 
 
 def check_are_plain(name: Hashable, coordinate: AnyVariable) -> None:
@@ -242,30 +252,49 @@ def _encoded(name: Hashable, coordinate: AnyVariable) -> tuple[np.ndarray, dict[
     return encoded.values, encoded.attrs
 
 
-def _numbers(
-    values: np.ndarray, attributes: dict[str, Any], is_attached: bool = False
-) -> dict[str, Any]:
-    if values.dtype == bool:
-        values, attributes = values.astype("int8"), attributes | {"dtype": "bool"}
-    if not is_attached:
-        data = base64.b64encode(_compressed(values)).decode()
-        return {"numbers": {"dtype": values.dtype.name, "data": data, "attributes": attributes}}
-    shape, room = list[int](), _ATTACHED_CHUNK_BYTES // values.itemsize
-    for length in reversed(values.shape):
-        shape.insert(0, min(length, room))
-        room //= shape[0]
+def _numbers(values: np.ndarray, attributes: dict[str, Any]) -> dict[str, Any]:
+    values, attributes = _stored(values, attributes)
+    data = base64.b64encode(_compressed(values)).decode()
+    return {"numbers": {"dtype": values.dtype.name, "data": data, "attributes": attributes}}
+
+
+def _attached(values: np.ndarray, time_axes: Collection[int]) -> tuple[dict[str, Any], list[bytes]]:
+    """What the plan says of large `values`, and their compressed chunks.
+
+    They are cut along time first, as most sources are. Other chunks would need a shuffle to meet.
+    """
+    values, attributes = _stored(values, {})
+    shape, room = [*values.shape], _ATTACHED_CHUNK_BYTES // values.itemsize
+    for axis in sorted(reversed(range(values.ndim)), key=lambda axis: axis in time_axes):
+        shape[axis] = min(shape[axis], room)
+        if (
+            axis in time_axes
+            and values.shape[axis] <= _MAP_CELLS <= values.size // values.shape[axis]
+        ):
+            shape[axis] = 1
+        room //= shape[axis]
     cuts = (
         [slice(start, start + step) for start in range(0, length, step)]
         for length, step in zip(values.shape, shape, strict=True)
     )
+
+    def with_hash(box: tuple[slice, ...]) -> tuple[bytes, str]:
+        chunk = _compressed(values[box], 1)
+        return chunk, hashlib.sha256(chunk).hexdigest()[:32]
+
     with ThreadPoolExecutor() as pool:
-        chunks = [*pool.map(lambda box: _compressed(values[box], 1), itertools.product(*cuts))]
+        chunks, hashes = zip(*pool.map(with_hash, itertools.product(*cuts)), strict=True)
     described = {"dtype": values.dtype.name, "chunks": shape, "attributes": attributes}
-    hashes = [hashlib.sha256(chunk).hexdigest()[:32] for chunk in chunks]
-    texts = [base64.b64encode(chunk).decode() for chunk in chunks]
-    return {"attached": described | {"hashes": hashes, "data": texts}}
+    return {"attached": described | {"hashes": [*hashes]}}, [*chunks]
+
+
+def _stored(values: np.ndarray, attributes: dict[str, Any]) -> tuple[np.ndarray, dict[str, Any]]:
+    if values.dtype == bool:
+        return values.astype("int8"), attributes | {"dtype": "bool"}
+    return values, attributes
 
 
 def _compressed(values: np.ndarray, level: int = zlib.Z_DEFAULT_COMPRESSION) -> bytes:
     little_endian = np.ascontiguousarray(values, values.dtype.newbyteorder("<"))
-    return zlib.compress(little_endian.reshape(-1, 1).view("uint8").T.tobytes(), level)
+    # Unlike `tobytes`, a copy lets other threads run.
+    return zlib.compress(little_endian.reshape(-1, 1).view("uint8").T.copy().data, level)

@@ -383,7 +383,7 @@ class Request(Schema):
         plan = logical_plan.to_json(
             outputs,
             required_units(nodes),
-            purpose != "describe",
+            purpose == "store",
             attributes=self._attributes,
             **of_write,
         )

@@ -29,7 +29,15 @@ from gridshift.engine.forks import close_in_forks, no_fork
 from gridshift.errors import Failure, GridshiftError, RequestRefused
 from gridshift.threads import in_thread
 
-_QUERIES = ("describe", "find-gaps", "plan", "reductions", "schema", "store-options")
+_QUERIES = (
+    "describe",
+    "find-gaps",
+    "plan",
+    "reductions",
+    "schema",
+    "store-options",
+    "start-imports",
+)
 """The commands that change nothing, and so may be ended or repeated at any moment."""
 _MAX_IDLE_ENGINES = 4
 _MAX_IDLE_BYTES = 256 << 20
@@ -127,13 +135,16 @@ class ResidentEngine:
                     start_new_session=True,  # Only Python gets Ctrl-C.
                 )
 
-    def ask(self, arguments: Sequence[str]) -> Report:
+    def ask(self, arguments: Sequence[str], attachments: Sequence[bytes] = ()) -> Report:
         """Starts a command, and returns the first line that it prints."""
         encoded = [os.fsencode(argument) for argument in [*arguments, "--json"]]
         lengths = " ".join(str(len(argument)) for argument in encoded)
+        if attachments:
+            lengths += ";" + " ".join(str(len(chunk)) for chunk in attachments)
         self._log.truncate(0)
         with contextlib.suppress(ConnectionError):  # Reading says how the engine has ended.
-            self._socket.sendall(b"".join([f"{lengths}\n".encode(), *encoded]), socket.MSG_NOSIGNAL)
+            for part in (b"".join([f"{lengths}\n".encode(), *encoded]), *attachments):
+                self._socket.sendall(part, socket.MSG_NOSIGNAL)
         return self.next_report()
 
     def next_report(self) -> Report:
@@ -223,7 +234,9 @@ atexit.register(_take_idle, None)
 
 
 @contextlib.contextmanager
-def asking(arguments: Sequence[str], plan: str | None) -> Iterator[tuple[ResidentEngine, Report]]:
+def asking(
+    arguments: Sequence[str], plan: str | None, attachments: Sequence[bytes] = ()
+) -> Iterator[tuple[ResidentEngine, Report]]:
     """An engine that runs a command, and its first line. The caller must read all that follows."""
     surroundings, report, is_kept = _Surroundings.of(arguments), None, False
     arguments = [*arguments, *([] if plan is None else [f"--plan-json={plan}"])]
@@ -231,12 +244,12 @@ def asking(arguments: Sequence[str], plan: str | None) -> Iterator[tuple[Residen
     try:
         if engine:
             try:
-                report = engine.ask(arguments)
+                report = engine.ask(arguments, attachments)
             except EngineEnded:  # It may have been killed while it was idle.
                 engine.close()
         if engine is None or report is None:
             engine = ResidentEngine(surroundings)
-            report = engine.ask(arguments)
+            report = engine.ask(arguments, attachments)
         yield engine, report
         if is_kept := len(_idle) < _MAX_IDLE_ENGINES and engine.is_worth_keeping():
             _idle.append(engine)

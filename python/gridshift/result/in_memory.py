@@ -33,12 +33,16 @@ _Values = tuple[list[str | None], np.ndarray]
 
 
 def computed(
-    source: str, plan: str, flags: Sequence[str], progress: bool | None = None
+    source: str,
+    plan: str,
+    attachments: Sequence[bytes],
+    flags: Sequence[str],
+    progress: bool | None = None,
 ) -> Groups | None:
     """The result of `plan`, from this machine's memory. None if it needs a job."""
     arrays: dict[tuple[str, str], _Values] = {}
     try:
-        with asking(["compute", source, *flags], plan) as (engine, report):
+        with asking(["compute", source, *flags], plan, attachments) as (engine, report):
             if "progress" in report:
                 report = _follow(engine, report, progress)
             if "declined" in report:

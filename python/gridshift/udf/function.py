@@ -10,7 +10,7 @@ import re
 import subprocess
 import sys
 import warnings
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from types import EllipsisType
 from typing import Any, NamedTuple
@@ -18,8 +18,10 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import DTypeLike
 
+from gridshift import engine
 from gridshift.api.logical_plan import Deferred
-from gridshift.errors import RequestRefused
+from gridshift.engine.clusters import or_default
+from gridshift.errors import GridshiftError, RequestRefused
 from gridshift.udf import (
     adapters,
     edits,
@@ -108,6 +110,7 @@ class Function:
         If it `may_reuse` the last equal trial, that must decide nothing but the memory.
         """
         pickled = self._pickled(functools.partial(task, adapter, sample), None)
+        self._start_imports(pickled.imports)
         compared = edits.compared(pickled)
         run = _reported if may_reuse and not pickled.undeclared_packages else _reported.__wrapped__
         try:
@@ -129,6 +132,13 @@ class Function:
                 raise RequestRefused(f"the function {self.name} cannot run on the nodes: {reason}")
             return tried
         raise RequestRefused(f"a trial of the function {self.name} on stand-in values {problem}")
+
+    def _start_imports(self, modules: Sequence[str]) -> None:
+        """Has the engine of `compute` import `modules` while a trial does so (journal 4640)."""
+        if modules and not self.environment and or_default(None) is None:
+            options = engine.flags({"python": sys.executable, "memory": trial.MAX_MEMORY_BYTES})
+            with contextlib.suppress(GridshiftError):  # Then `compute` imports them.
+                engine.call("start-imports", *options, *modules)
 
     def code(
         self, adapter: Adapter, labels: Mapping[str, np.ndarray], tried: Trial | Sample

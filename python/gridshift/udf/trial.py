@@ -9,6 +9,7 @@ from __future__ import annotations
 import base64
 import contextlib
 import functools
+import gc
 import importlib
 import inspect
 import io
@@ -30,7 +31,7 @@ from typing import Any
 
 import numpy as np
 
-_MAX_MEMORY_BYTES = 8 << 30
+MAX_MEMORY_BYTES = 8 << 30
 _ONE_THREAD = {
     f"{name}_NUM_THREADS": "1" for name in ("MKL", "NUMBA", "NUMEXPR", "OMP", "OPENBLAS")
 }
@@ -101,8 +102,12 @@ def try_on(
     pickled: str, places: Collection[Place], packages: Mapping[str, bool]
 ) -> tuple[Any, ...]:
     """Calls what is `pickled`. Returns fields of a `function.Trial`, and then the `texts_at`."""
+    # As in a node's fork server, since collections would take a fifth of the time of the imports.
+    gc.disable()
     unpickler = _unpickler(pickled)
     task, outcome, error = unpickler.load(), None, ""
+    gc.freeze()
+    gc.enable()
     generators = [own for own in unpickler.memo.copy().values() if _holds_random_state(own)]
     del unpickler
     states = pickle.dumps(generators)
@@ -270,7 +275,7 @@ def _main() -> None:
     import resource
 
     with contextlib.suppress(ValueError):  # The limit is lower already.
-        resource.setrlimit(resource.RLIMIT_DATA, (_MAX_MEMORY_BYTES, _MAX_MEMORY_BYTES))
+        resource.setrlimit(resource.RLIMIT_DATA, (MAX_MEMORY_BYTES, MAX_MEMORY_BYTES))
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
     # If the client is killed its pipe closes, and SIGIO then ends this process group.
     lifeline, own_id = os.dup(0), os.getpid()

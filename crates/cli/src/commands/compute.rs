@@ -47,6 +47,9 @@ pub struct ComputeCommand {
     request: RequestArgs,
     #[command(flatten)]
     node: NodeArgs,
+    /// The chunks of the plan's large literals, which `serve` receives beside the arguments.
+    #[arg(skip)]
+    pub attachments: Vec<Vec<u8>>,
 }
 
 impl ComputeCommand {
@@ -59,7 +62,8 @@ impl ComputeCommand {
             settle_time: node.sharing.settle_time,
             calls_functions: self.functions,
         };
-        let planning = Question::plan(&self.source, &request, budget);
+        let attachments = self.attachments.into_iter().map(Into::into).collect();
+        let planning = Question::plan(&self.source, &request, attachments, budget);
         let progress = |done, planned| output.answer(&json!({ "progress": [done, planned] }), "");
         let answer = match metadata_limit::within(&self.source, output, planning).await? {
             Ok(question) => question.answer(progress).await,

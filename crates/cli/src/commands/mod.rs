@@ -5,6 +5,7 @@ pub mod compute;
 pub mod doctor;
 pub mod drain;
 pub mod edit;
+pub mod imports;
 pub mod inspect;
 pub mod job;
 mod listing;

@@ -68,7 +68,7 @@ pub(super) struct TileRules {
     pub calls_function: bool,
     /// Whether the stage calls a user's function that has core dimensions, and is not cut along time.
     pub calls_function_on_series: bool,
-    /// The elements with which that function asks to be called, since each call is costly. Otherwise 0.
+    /// The elements with which that function asks to be called, or 0 if it does not say.
     pub function_block_elements: u64,
     pub layout: PeriodLayout,
     /// The size of one shuffled element.
@@ -129,7 +129,9 @@ fn function_cells(requests: &[AxisRequest], rules: &TileRules) -> u64 {
     };
     let (cells, in_block) = (volume(true), rules.function_block_elements / volume(false).max(1));
     if rules.calls_function_on_series {
-        in_block.min(cells / MIN_TILES_OF_BLOCKS).max(cells / MIN_FUNCTION_TILES).max(MIN_CELLS)
+        // A function that is slow for each cell asks for a small block.
+        let min_cells = if in_block > 0 { in_block.min(MIN_CELLS) } else { MIN_CELLS };
+        in_block.min(cells / MIN_TILES_OF_BLOCKS).max(cells / MIN_FUNCTION_TILES).max(min_cells)
     } else {
         u64::MAX
     }
