@@ -311,6 +311,18 @@ def test_the_token_is_in_nothing_that_is_shown_or_saved(server, caplog):
     assert TOKEN not in f"{shown} {caplog.text} {saved} {[path for path, _, _ in server.seen]}"
 
 
+def test_the_token_is_in_no_variable_that_an_interrupt_shows(server, monkeypatch):
+    def interrupt(_):
+        raise KeyboardInterrupt
+
+    institute = connect(server)
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt) as caught:
+        patch.setattr("http.client.HTTPResponse.begin", interrupt)
+        institute.jobs()
+    assert "Authorization" in (shown := str(caught.getrepr(showlocals=True)))
+    assert "s3cret" not in shown
+
+
 def test_a_pickle_finds_its_own_token_again_and_uses_no_other(server, monkeypatch):
     saved = pickle.dumps(connect(server).open("/results/t.zarr", chunks=None))
     assert pickle.loads(saved).t[1] == 1

@@ -43,6 +43,15 @@ _log = logging.getLogger("gridshift")
 T = TypeVar("T")
 
 
+class _Secret(str):
+    """Some tracebacks show the variables of each call, also those of urllib3 with the headers."""
+
+    __slots__ = ()
+
+    def __repr__(self) -> str:
+        return "<secret>"
+
+
 class Token:
     """A secret that no `repr`, traceback or pickle shows."""
 
@@ -54,7 +63,7 @@ class Token:
                 "a token is one word of ASCII, which the cluster's operator gives you\n"
                 f"  Pass it as token=, or set {TOKEN_VARIABLE}."
             )
-        self.header = f"Bearer {text.strip()}"
+        self.header = _Secret(f"Bearer {text.strip()}")
 
     def digest(self, url: str) -> str:
         """Tells this token from any other, and cannot be used in its place."""
