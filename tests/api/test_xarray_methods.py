@@ -1,6 +1,7 @@
 """The methods that run as xarray's own on tiles, against the same calls in xarray."""
 
 import json
+from hashlib import sha256
 
 import numpy as np
 import pandas as pd
@@ -159,7 +160,8 @@ def test_a_node_runs_only_what_its_table_has_and_asks_for_no_grant(
         t2m.cumprod("time").plan().save(path := tmp_path / f"{name}.json")
         plan = json.loads(path.read_text())
         (code,) = (own["code"] for own in plan["operators"] if "code" in own)
-        code |= {"method": json.dumps(change_call(json.loads(code["method"]))), **fields}
+        text = json.dumps(change_call(json.loads(code["method"])))
+        code |= {"method": text, "fingerprint": sha256(text.encode()).hexdigest(), **fields}
         path.write_text(json.dumps(plan))
         flags = f"--plan={path}", f"--cluster={shared.folder}"
         report = gridshift.engine.call("run", str(shared.era), str(shared.ada / name), *flags)
@@ -174,6 +176,8 @@ def test_a_node_runs_only_what_its_table_has_and_asks_for_no_grant(
     assert "made with xarray 0.1" in stored(
         "old", lambda call: call | {"versions": {"xarray": "0.1"}}
     )
+    with pytest.raises(gridshift.RequestRefused, match="fingerprint is not"):
+        stored("posing", fingerprint=sha256(b"another call").hexdigest())
     with pytest.raises(gridshift.AccessDenied):
         stored("pickled", method="", pickle="no pickle")
 

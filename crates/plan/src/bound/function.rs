@@ -3,6 +3,7 @@
 
 use std::{rc::Rc, slice};
 
+use aws_lc_rs::digest::{SHA256, digest};
 use gridshift_grid::{Dtype, Encoding, InvalidRequest, index::product};
 use gridshift_reduce::{Expr, FunctionArgument, FunctionAxis, MinCount, TileFunction};
 
@@ -56,6 +57,10 @@ pub(super) fn bind(
     if code.memory_bytes > MAX_MEMORY_BYTES || code.bytes_per_element > MAX_BYTES_PER_ELEMENT {
         return Err(invalid_operator(id, "its function asks for more memory than any node has"));
     }
+    // A method needs no grant, and by another call's fingerprint it could resume that call's result.
+    if code.is_method() && code.fingerprint != sha256(&code.method) {
+        return Err(invalid_operator(id, "its fingerprint is not the SHA-256 of its method"));
+    }
     let reducing = reducing(graph, id, function, inputs)?;
     if graph.nodes[reducing.input.node].axes.is_empty() {
         return Err(invalid_operator(id, "no argument of its function has a dimension; add one"));
@@ -108,6 +113,13 @@ pub(super) fn bind(
         Ok(Array { variable, chunks, ..result.computed_as(node, derivation) })
     };
     outputs.iter().zip(call.function.arrays()).enumerate().map(bind_output).collect()
+}
+
+/// The hash of `text`, in hexadecimal digits.
+fn sha256(text: &str) -> String {
+    let hash = digest(&SHA256, text.as_bytes());
+    let (halves, _) = hash.as_ref().as_chunks();
+    format!("{:032x}{:032x}", u128::from_be_bytes(halves[0]), u128::from_be_bytes(halves[1]))
 }
 
 /// The broadcast arguments. Their node has the names of the dimensions, by which the function knows them.
