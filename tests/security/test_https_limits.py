@@ -54,6 +54,20 @@ def test_a_body_that_is_too_long_or_has_no_length_is_refused_unread(shared):
         assert answer_on(link).status == 431
 
 
+def test_a_long_location_name_or_list_of_readers_gets_a_short_refusal(shared):
+    api, job = shared.api("ada"), "/v1/jobs/00000000000000ff"
+    for long in ("/" + "a" * 40_000, "a" * 40_000):
+        refusals = [api.call("POST", "/v1/results/identify", {"dest": long}, 400)]
+        refusals += [api.query("plan", 400, source=long * 30, plan={})]
+        refusals += [api.submit(status=400, source=shared.era, plan={}, dest=long * 30)]
+        assert all("a location may take 32 KiB" in refusal["error"] for refusal in refusals)
+    sharing = {"dest": str(shared.ada), "version": "0-0", "readers": ["a"] * 250_000}
+    api.call("POST", "/v1/results/share", sharing, 413)
+    plan = {"version": 3, "operators": [{"op": "a" * 1_000_000}]}
+    answer = api.send("PUT", job, {"source": str(shared.era), "plan": plan})
+    assert (answer.status, len(answer.body) < 5000) == (400, True)
+
+
 def test_a_plan_that_would_take_much_memory_to_parse_is_refused(shared):
     plan = {"version": 3, "operators": [{"": 0}] * 100_000}
     refusal = shared.api("ada").submit(status=400, source=shared.era, plan=plan, dest=shared.ada)

@@ -430,6 +430,14 @@ impl Policy {
         folders.any(|folder| real_source.is_within(folder))
     }
 
+    /// Refuses the `text` of a location that is longer than a user's may be.
+    pub(crate) fn check_location_length(text: &str) -> Result<(), Error> {
+        if text.len() <= MAX_USER_LOCATION_BYTES {
+            return Ok(());
+        }
+        Err(Error::refused(FailureKind::InvalidRequest, "with a token, a location may take 32 KiB"))
+    }
+
     /// Resolves `location`, and refuses it if it lies in CLUSTER or contains it. From a folder that
     /// contains CLUSTER, a variable's name could lead there.
     async fn resolve_outside_cluster(
@@ -448,10 +456,7 @@ impl Policy {
 
 /// Refuses a user's long location, before anything is looked up.
 fn check_length(caller: &Caller, location: &Location) -> Result<(), Error> {
-    if *caller == Caller::Operator || location.to_string().len() <= MAX_USER_LOCATION_BYTES {
-        return Ok(());
-    }
-    Err(Error::refused(FailureKind::InvalidRequest, "with a token, a location may take 32 KiB"))
+    caller.user().map_or(Ok(()), |_| Policy::check_location_length(&location.to_string()))
 }
 
 /// Removes a grant. `folder` is first tried as given, because it may have become a link since.

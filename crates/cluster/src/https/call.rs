@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::{BufMut, Bytes};
 use gridshift_failure::FailureKind;
+use gridshift_storage::Location;
 use http::{HeaderMap, StatusCode};
 use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
@@ -76,6 +77,12 @@ impl Call<'_> {
         self.token.check().await?;
         Ok(body.into())
     }
+}
+
+/// Parses a location in a body. A long one is refused before it is copied, quoted or relayed.
+pub(super) fn location(text: &str) -> Result<Location, Error> {
+    Policy::check_location_length(text)?;
+    Ok(text.parse()?)
 }
 
 /// Parses the JSON in a `body`.

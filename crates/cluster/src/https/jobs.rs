@@ -12,7 +12,7 @@ use serde_json::{json, value::RawValue};
 use tokio::time::{Instant, timeout};
 
 use super::{
-    call::{Call, parse},
+    call::{Call, location, parse},
     response::{self, Rejection, Response},
 };
 use crate::{
@@ -57,7 +57,7 @@ impl JobBody<'_> {
             return Err(refused("`allow_loss` is for the mode `update`"));
         }
         let dest: Location = match self.dest {
-            Some(dest) => dest.parse()?,
+            Some(dest) => location(&dest)?,
             None if self.mode == Mode::Create => temporary,
             None => return Err(refused("a temporary result has no `mode`")),
         };
@@ -65,7 +65,7 @@ impl JobBody<'_> {
             return Err(refused("the nodes write no NetCDF file\n  Write Zarr, or use to_netcdf."));
         }
         Ok(Submission {
-            source: self.source.parse()?,
+            source: location(&self.source)?,
             dest,
             request: LogicalPlan::from_saved_json(self.plan.get())?,
             mode: match self.mode {

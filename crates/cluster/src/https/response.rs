@@ -92,10 +92,20 @@ impl Rejection {
     }
 }
 
+/// An error may quote any length of a plan, and its answer holds that three times, unreserved.
+fn shortened(failure: Failure) -> Failure {
+    const MAX_BYTES: usize = 64 << 10;
+    let text = failure.to_string();
+    if text.len() <= MAX_BYTES {
+        return failure;
+    }
+    Failure::new(failure.kind, format!("{text:.1000}..."))
+}
+
 impl<E: Into<Error>> From<E> for Rejection {
     fn from(error: E) -> Self {
         let error = error.into();
-        let (failure, is_refusal) = (Failure::from(&error), error.is_refusal());
+        let (failure, is_refusal) = (shortened(Failure::from(&error)), error.is_refusal());
         let status = match (&error, failure.kind) {
             (Error::Overtaken, _) => StatusCode::CONFLICT,
             (Error::RequestTooLarge(_), _) => StatusCode::PAYLOAD_TOO_LARGE,

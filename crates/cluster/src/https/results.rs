@@ -10,12 +10,12 @@ use http::{StatusCode, header};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::Frame;
 use parking_lot::Mutex;
-use serde::Deserialize;
+use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::json;
 use tokio::time::Instant;
 
 use super::{
-    call::{Call, parse},
+    call::{Call, location, parse},
     response::{self, Rejection, Response},
 };
 use crate::{
@@ -28,6 +28,8 @@ use crate::{
 const PIECES_IN_MEMORY: u64 = 2;
 /// Each name is looked up by a program of its own.
 const MAX_READERS: usize = 64;
+/// The longest body that names a result and its readers. Parsed, short names take many times as much.
+const MAX_BODY_BYTES: u64 = 64 << 10;
 
 /// The parameters of a call for a file.
 #[derive(Debug, PartialEq)]
@@ -175,14 +177,14 @@ struct ShareBody {
 }
 
 pub(super) async fn identify(call: &mut Call<'_>) -> Result<Response, Rejection> {
-    let IdentifyBody { dest } = parse(&call.body().await?)?;
-    let version = call.client.identify(&dest.parse()?).await?;
+    let IdentifyBody { dest } = short_body(call).await?;
+    let version = call.client.identify(&location(&dest)?).await?;
     Ok(response::json(&json!({ "version": version.map(|version| version.to_string()) })))
 }
 
 pub(super) async fn delete(call: &mut Call<'_>) -> Result<Response, Rejection> {
-    let DeleteBody { dest, version } = parse(&call.body().await?)?;
-    let (dest, version) = (dest.parse()?, version.as_deref().map(parse_version).transpose()?);
+    let DeleteBody { dest, version } = short_body(call).await?;
+    let (dest, version) = (location(&dest)?, version.as_deref().map(parse_version).transpose()?);
     let (cluster, (host, _)) = (&call.node.store().location, call.node.host_and_sandbox());
     if version.is_none()
         && Temporary::at(cluster, &call.user, &dest, host.stores()).await?.is_none()
@@ -195,8 +197,8 @@ pub(super) async fn delete(call: &mut Call<'_>) -> Result<Response, Rejection> {
 }
 
 pub(super) async fn share(call: &mut Call<'_>) -> Result<Response, Rejection> {
-    let ShareBody { dest, version, readers: names } = parse(&call.body().await?)?;
-    let (dest, version) = (dest.parse()?, parse_version(&version)?);
+    let ShareBody { dest, version, readers: names } = short_body(call).await?;
+    let (dest, version) = (location(&dest)?, parse_version(&version)?);
     if names.len() > MAX_READERS {
         let problem = format!("name at most {MAX_READERS} readers, or a group");
         return Err(Rejection::invalid(StatusCode::BAD_REQUEST, problem));
@@ -214,6 +216,11 @@ pub(super) async fn share(call: &mut Call<'_>) -> Result<Response, Rejection> {
     })?;
     call.client.share_version(&dest, Some(version), readers).await?;
     Ok(response::json(&answer))
+}
+
+async fn short_body<T: DeserializeOwned>(call: &mut Call<'_>) -> Result<T, Rejection> {
+    call.max_body_bytes = MAX_BODY_BYTES;
+    Ok(parse(&call.body().await?)?)
 }
 
 fn parse_version(text: &str) -> Result<ResultVersion, Rejection> {
