@@ -17,6 +17,8 @@ from inotify_simple import INotify, flags
 import gridshift as gs
 from support import BINARY, MAIN_JOB, Cluster, files, gridshift, tree_hashes, wait_until
 from support.clients import wire
+from support.clients.https import HTTPS
+from support.clients.results import Results
 from support.data.archives import chunk_path, synthetic, weather, write
 from support.events import log_filter
 from support.faults import Gate, Held, exchange
@@ -46,7 +48,7 @@ class Site(MultiUserCluster):
         run_copy = ("sh", "-c", f'shift; exec {self.binary} "$@"', "sh")
         environment = {"XDG_CACHE_HOME": str(cluster.home)}
         self.node_options = {"wrapper": (*as_account("nodes"), *run_copy), "env": environment}
-        cluster.add(2, **self.node_options)
+        cluster.add(2, HTTPS, **self.node_options)
         super().__init__(cluster, home)
         self.ada.chmod(0o777)
         self.bo.chmod(0o777)
@@ -100,6 +102,23 @@ def test_a_result_is_private_until_it_is_shared(site):
     assert site.shell("bo", "find", dest, "-writable").stdout == ""
     assert tree_hashes(dest) == before
     assert site.shell("ada", "rm", "-r", dest.parent).returncode == 0
+
+
+@pytest.mark.parametrize("suffix", ["zarr", "icechunk"])
+def test_a_remote_users_result_is_closed_to_all_accounts_until_it_is_shared(site, suffix):
+    ada, dest = Results(site), site.ada / f"remote.{suffix}"
+    temporary = Path(ada.run()["dest"])
+    assert ada.run(dest=dest)["state"] == "committed"
+    assert ada.open(temporary)["files"]
+    assert site.readers(dest) == site.readers(temporary) == set()
+
+    ada.post("share", dest, version=ada.open(dest)["version"], readers=[str(UIDS["bo"])])
+    assert site.readers(dest) == {"bo"}
+    assert ada.run("--var=t2m", "--reduce=max", dest=dest, mode="w")["state"] == "committed"
+    assert site.readers(dest) == set()
+    for result in (dest, temporary):
+        ada.post("delete", result, version=ada.open(result)["version"])
+        assert not result.exists()
 
 
 def test_a_netcdf_result_is_private(site):

@@ -266,6 +266,8 @@ def test_temporary_results_are_limited_for_each_user(new_cluster, tmp_path):
     huge = ada.run(*copy, source=synthetic("2019..2019", "40x40"), status=400)
     assert huge["failure"]["kind"] == "insufficient_resources"
     assert "may take 1.0 MiB" in huge["error"]
+    tiny_chunks = ("--sel=time=2019-01", "--chunks=time=1,lat=1,lon=1")
+    assert "may take 1.0 MiB" in ada.run(*copy, *tiny_chunks, status=400)["error"]
     first, _ = ada.run(*copy), ada.run(*copy)
     assert "your other temporary results take" in ada.run(*copy, status=400)["error"]
     assert bo.run(*copy)["state"] == "committed"

@@ -60,6 +60,11 @@ pub trait StoreProvider: Send + Sync {
         Ok(Destination::new(self.store(location)?, location.clone()))
     }
 
+    /// Refuses a `folder` that a [reader](Self::reader) of one above it must not look into.
+    fn check_may_enter(&self, _folder: &Location) -> Result<()> {
+        Ok(())
+    }
+
     /// Which store serves `location`, so that the jobs which share its bandwidth can take turns.
     fn store_id(&self, location: &Location) -> Option<StoreId> {
         StoreId::of(location)
@@ -103,6 +108,10 @@ impl StoreProvider for WithRecentFiles<'_> {
 
     fn reader(&self, location: &Location) -> Result<ObjectReader> {
         Ok(self.0.reader(location)?.with_recent_files(self.1))
+    }
+
+    fn check_may_enter(&self, folder: &Location) -> Result<()> {
+        self.0.check_may_enter(folder)
     }
 
     fn min_stripe_bytes(&self, location: &Location) -> Option<u64> {

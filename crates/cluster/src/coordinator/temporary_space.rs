@@ -72,7 +72,7 @@ impl TemporarySpace {
         let problem = if bytes > self.max_bytes {
             format!(
                 "this job would write {wanted}, and your temporary results may take {max}\n  \
-                 Reduce it or select less, or store it with to_zarr."
+                 Reduce it, select less or ask for longer chunks, or store it with to_zarr."
             )
         } else if used.saturating_add(bytes) > self.max_bytes {
             format!(

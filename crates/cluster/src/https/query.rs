@@ -17,12 +17,12 @@ use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
-use super::call::parse;
+use super::call::{location, parse};
 use crate::{
     Caller, Error, Policy, Precomputed,
     coordinator::jobs::PlanError,
     reports::{self, DescribeOptions, PlannedRequest, Reporter},
-    results::{OpenBody, OpenResult, ReadError, permit_reading},
+    results::{OpenBody, OpenResult, ReadError, check_may_verify, permit_reading},
 };
 
 /// A result's coordinates may take the answer's limit divided by this, and so may its chunks. Base64 adds a third.
@@ -113,20 +113,20 @@ impl<'a> Query<'a> {
         let options = options.as_bytes();
         Ok(match (kind, source, dest, plan) {
             (QueryKind::Describe, Some(source), None, None) => {
-                Self::Describe(source.parse()?, parse(options)?)
+                Self::Describe(location(&source)?, parse(options)?)
             }
             (QueryKind::Schema, Some(source), None, Some(plan)) => {
-                Self::Schema(source.parse()?, plan, parse(options)?)
+                Self::Schema(location(&source)?, plan, parse(options)?)
             }
             (QueryKind::Plan, Some(source), None, Some(plan)) => {
                 parse::<NoOptions>(options)?;
-                Self::Plan(source.parse()?, plan)
+                Self::Plan(location(&source)?, plan)
             }
             (QueryKind::Verify, None, Some(dest), None) => {
-                Self::Verify(dest.parse()?, parse(options)?)
+                Self::Verify(location(&dest)?, parse(options)?)
             }
             (QueryKind::Snapshot, None, Some(dest), None) => {
-                Self::Snapshot(dest.parse()?, parse(options)?)
+                Self::Snapshot(location(&dest)?, parse(options)?)
             }
             (QueryKind::FindGaps, None, None, Some(seams)) => {
                 parse::<NoOptions>(options)?;
@@ -230,6 +230,7 @@ impl AnswerQuery {
         let result_at = async |dest: Location| {
             let (dest, _) = permit_reading(policy, &self.user, &dest, stores).await?;
             requester.check(&dest)?;
+            check_may_verify(policy, &self.user, &dest).await?;
             Ok::<_, Error>(stores.destination(&dest)?)
         };
         Ok(match Query::parse(self.kind, &self.body)? {
@@ -270,7 +271,8 @@ impl AnswerQuery {
             }
             Query::Open(OpenBody { dest, job, partial }) => {
                 let (dest, requester) =
-                    permit_reading(policy, &self.user, &dest.parse()?, stores).await?;
+                    permit_reading(policy, &self.user, &location(&dest)?, stores).await?;
+                check_may_verify(policy, &self.user, &dest).await?;
                 let max_unasked_bytes = self.max_answer_bytes / UNASKED_DIVISOR;
                 let request = OpenResult { dest, requester, job, partial, max_unasked_bytes };
                 match Box::pin(request.open(stores)).await {

@@ -72,9 +72,8 @@ pub(crate) async fn permit_reading(
         return Ok((own.dest().confined(), requester));
     }
     let dest = policy.permit_read(&caller, dest, stores).await?;
-    let is_public = policy.readable().iter().any(|folder| dest.is_within(folder));
     // A bucket has no permissions that could say with whom a result is shared.
-    if !is_public
+    if !is_public(policy, &dest)
         && dest.as_path().is_none()
         && let Some(owner) = stores.destination(&dest)?.owner().await?.filter(|own| own != user)
     {
@@ -99,7 +98,7 @@ fn is_served(key: &str) -> bool {
 
 /// Refuses `dest` if it is another user's private result, or if any of its `keys` lies in one. Whoever may
 /// write a folder can make it look like a result of their own.
-async fn check_privacy<'a>(
+pub(crate) async fn check_privacy<'a>(
     requester: &Requester,
     dest: &Location,
     keys: impl IntoIterator<Item = &'a str>,
@@ -107,7 +106,43 @@ async fn check_privacy<'a>(
     let parents = keys.into_iter().filter_map(|key| Some(key.rsplit_once('/')?.0));
     let folders: BTreeSet<_> = parents.chain([""]).map(|parent| dest.join(parent)).collect();
     let requester = requester.clone();
-    let check = move || folders.iter().try_for_each(|folder| requester.check(folder));
+    blocking(move || folders.iter().try_for_each(|folder| requester.check(folder))).await
+}
+
+/// Refuses a user's `dest` that holds another user's result, which its forged records could name
+/// (journal 4660). That takes a walk over all its files, so it is done only where others may write.
+pub(crate) async fn check_holds_no_others(
+    policy: &Policy,
+    user: &str,
+    dest: &Location,
+) -> Result<(), Error> {
+    let others = policy.writable().iter().filter(|(other, _)| *other != user);
+    if !others.flat_map(|(_, folders)| folders).any(|folder| dest.overlaps(folder)) {
+        return Ok(());
+    }
+    let (requester, dest) = (policy.requester(user, None, None), dest.clone());
+    blocking(move || requester.check_holds_no_others(&dest)).await
+}
+
+/// Like [`check_holds_no_others`], for a `dest` that is only read.
+pub(crate) async fn check_may_verify(
+    policy: &Policy,
+    user: &str,
+    dest: &Location,
+) -> Result<(), Error> {
+    if is_public(policy, dest) {
+        return Ok(());
+    }
+    check_holds_no_others(policy, user, dest).await
+}
+
+fn is_public(policy: &Policy, dest: &Location) -> bool {
+    policy.readable().iter().any(|folder| dest.is_within(folder))
+}
+
+async fn blocking(
+    check: impl FnOnce() -> gridshift_storage::Result<()> + Send + 'static,
+) -> Result<(), Error> {
     let checked = panics::spawn_blocking(check).await;
     Ok(checked.map_err(|error| Error::failed(FailureKind::Internal, error.to_string()))??)
 }

@@ -49,10 +49,13 @@ impl Matches {
             };
             let parts = alternative.split('/').map(parse).collect::<Result<Vec<_>>>()?;
             if !alternative.contains(['*', '?', '[']) {
+                if let Some((parent, _)) = alternative.rsplit_once('/') {
+                    stores.check_may_enter(&objects.address(parent))?;
+                }
                 literal.push(alternative);
                 continue;
             }
-            let [own_files, own_folders] = walk(&objects, &parts).await?;
+            let [own_files, own_folders] = walk(stores, &objects, &parts).await?;
             if own_files.is_empty() && own_folders.is_empty() {
                 unmatched = Some(objects.address(&alternative));
             }
@@ -159,14 +162,19 @@ fn is_unrelated(link: &Location, target: &Path, part: Option<&Pattern>) -> bool 
 }
 
 /// The keys of the files and of the folders that match these `parts`.
-async fn walk(objects: &ObjectReader, parts: &[Pattern]) -> Result<[Vec<String>; 2]> {
+async fn walk(
+    stores: &dyn StoreProvider,
+    objects: &ObjectReader,
+    parts: &[Pattern],
+) -> Result<[Vec<String>; 2]> {
     let mut keys = [Vec::new(), vec![String::new()]];
     for (depth, part) in (1..).zip(parts) {
         let [_, folders] = std::mem::take(&mut keys);
         for folder in folders {
+            let address = objects.address(&folder);
+            stores.check_may_enter(&address)?;
             let names = objects.files_and_folders(&folder).await?;
             // A link to a disk that is not mounted would pass for an empty folder.
-            let address = objects.address(&folder);
             if names.iter().all(Vec::is_empty)
                 && let Some(target) = address.broken_link_target()
                 && !is_unrelated(&address, &target, parts[..depth - 1].last())

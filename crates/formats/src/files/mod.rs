@@ -36,6 +36,7 @@ pub async fn local_files(
     if source.as_path().is_none() {
         return Ok(Vec::new());
     }
+    stores.check_may_enter(source)?;
     let files = match files_with_group(stores, (source, access), true).await? {
         None => listing::named_without_group(stores, source).await?.and_then(Named::files),
         files => files,

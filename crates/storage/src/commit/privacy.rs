@@ -37,6 +37,7 @@ const NOT_SHARED: &str =
     "Ask them to `gridshift share` it, or the operator to `gridshift allow CLUSTER --read` it.";
 const PASS_NOT_RENEWABLE: &str = "A group may read it, but the nodes can check who is still in that \
     group only if they may write there. Ask the operator to `gridshift allow CLUSTER --read` it.";
+const LIES_IN_DEST: &str = "Name a folder that holds no result of another user.";
 
 /// The holder of a token who has submitted a job.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -76,6 +77,36 @@ impl Requester {
             }
         }
         Ok(())
+    }
+
+    /// Refuses a `dest` that has another user's result below it. Whoever may write in a folder can forge
+    /// records there, by which the nodes would verify, replace or delete any file below. This blocks.
+    pub fn check_holds_no_others(&self, dest: &Location) -> Result<()> {
+        let Some(path) = dest.as_path() else { return Ok(()) };
+        let search = || {
+            let (root, claim) =
+                (OpenRoot::open(path, Links::Refuse)?, format!("/{}", layout::claim()));
+            for key in root.keys()? {
+                let key = key?;
+                let Some(name) = key.strip_suffix(&claim) else { continue };
+                let result = dest.join(name);
+                let read = |folder| confined_dest(&result)?.claim_record_in(&folder);
+                let record = match root.enter(name).and_then(read) {
+                    Err(error) if is_dead_end(&error) => continue,
+                    record => record?,
+                };
+                if let Some(owner) = record.and_then(|own| own.user).filter(|own| *own != self.user)
+                {
+                    return Ok(Some(Error::PrivateResult { result, owner, advice: LIES_IN_DEST }));
+                }
+            }
+            Ok(None)
+        };
+        match search() {
+            Ok(Some(refusal)) => Err(refusal),
+            Err(error) if !is_dead_end(&error) => Err(failed(dest, &error)),
+            _ => Ok(()),
+        }
     }
 
     /// Why the `result` in `folder` is closed to this user, if it is.
@@ -164,6 +195,10 @@ impl StoreProvider for WithoutPrivateResults<'_> {
 
     fn destination(&self, location: &Location) -> Result<Destination> {
         self.0.destination(location)
+    }
+
+    fn check_may_enter(&self, folder: &Location) -> Result<()> {
+        self.1.check(folder)
     }
 
     fn store_id(&self, location: &Location) -> Option<StoreId> {

@@ -11,7 +11,7 @@ use std::{
 use object_store::{RenameOptions, RenameTargetMode};
 use rustix::fs::{self, Mode, OFlags};
 
-use super::{PathHandle, acl, handle::Links, is_unfinished};
+use super::{PathHandle, acl, handle::Links, is_unfinished, walk::DirectoryWalk};
 use crate::{commit::records::limits::MAX_PASSED_NAMES, key_in};
 
 /// How often a move is tried, because a cleanup may remove the empty folder that it leads to.
@@ -61,6 +61,12 @@ impl OpenRoot {
     /// The folder `key` in this one.
     pub fn enter(&self, key: &str) -> io::Result<Self> {
         Ok(Self { folder: self.find(key)?.enter_with(self.links)?, links: self.links })
+    }
+
+    /// The keys of all files under this folder that this account can list. No link is followed.
+    pub fn keys(&self) -> io::Result<impl Iterator<Item = io::Result<String>> + use<>> {
+        let mut walk = DirectoryWalk::new("", self.open_folder()?.into())?;
+        Ok(std::iter::from_fn(move || walk.next_key().transpose()))
     }
 
     /// Makes `to` a durable copy of the file `from`, with the present time by its server's clock. It is a hard

@@ -49,6 +49,20 @@ impl DirectoryWalk {
         Ok(names)
     }
 
+    /// The key of the next file. Folders that this account may not list are passed over.
+    pub fn next_key(&mut self) -> io::Result<Option<String>> {
+        let is_closed =
+            |error: &_| matches!(Errno::from_io_error(error), Some(Errno::NOENT | Errno::ACCESS));
+        while !self.open.is_empty() {
+            match self.visit_next() {
+                Ok(Some((key, _))) => return Ok(Some(key)),
+                Err(error) if !is_closed(&error) => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(None)
+    }
+
     /// Looks at the next name, and returns it if it is a file.
     fn visit_next(&mut self) -> io::Result<Option<(String, Metadata)>> {
         let depth = self.open.len();

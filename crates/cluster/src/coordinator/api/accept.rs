@@ -42,6 +42,7 @@ use crate::{
         },
     },
     election::StoreAccess,
+    results::check_holds_no_others,
 };
 
 /// What a submission that is not refused turns out to be.
@@ -152,6 +153,9 @@ impl Acceptor {
             requester
         });
         results::check_may_repeat(requester.clone(), &authorized.real_dest).await?;
+        if let Some(user) = caller.user() {
+            check_holds_no_others(policy, user, &authorized.real_dest).await?;
+        }
         let asker = (caller, access, requester);
         let submission = &request.submission;
         let planned =

@@ -24,8 +24,12 @@ use crate::{
         jobs::{JobDirectory, Quota, forbidden_input},
     },
     protocol::{ClientResponse, ResultChange},
+    results::{check_holds_no_others, check_privacy},
     temporary::Temporary,
 };
+
+/// What even the smallest chunk takes of a file system: a block for its file, and one for its folder.
+const BYTES_PER_FILE: u64 = 8 << 10;
 
 /// Makes `change` to the result at `dest`, whose links are resolved. The caller may write there, and
 /// no submission for it is being accepted.
@@ -41,6 +45,13 @@ pub(super) async fn change(
         ResultChange::Identify | ResultChange::Rename { .. } => None,
     };
     let (result, first_seen, owner) = own_result(context, (caller, policy), &dest, version).await?;
+    if let Some(user) = caller.user().filter(|_| !matches!(change, ResultChange::Identify)) {
+        if first_seen.is_none() {
+            // The answer would tell which names another user's result holds.
+            check_privacy(&policy.requester(user, None, None), &dest, []).await?;
+        }
+        check_holds_no_others(policy, user, &dest).await?;
+    }
     let claim = version.map(|version| version.claim);
     match change {
         ResultChange::Rename { claim, to, exchanges } => {
@@ -79,7 +90,8 @@ pub(super) async fn reserve_if_temporary(
     let (cluster, stores) = (&context.store.location, context.scope.host().stores());
     let Some(result) = Temporary::at(cluster, user, dest, stores).await? else { return Ok(()) };
     let objects = metadata.objects.iter().map(|(_, bytes)| bytes.len() as u64);
-    let bytes = objects.fold(plan.physical.result_bytes(), u64::saturating_add);
+    let blocks = plan.physical.result_files().saturating_mul(BYTES_PER_FILE);
+    let bytes = objects.chain([blocks]).fold(plan.physical.result_bytes(), u64::saturating_add);
     Box::pin(context.temporary.reserve(context, directory, &result, bytes)).await
 }
 
