@@ -316,9 +316,10 @@ def test_the_token_is_in_no_variable_that_an_interrupt_shows(server, monkeypatch
         raise KeyboardInterrupt
 
     institute = connect(server)
-    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt) as caught:
+    with monkeypatch.context() as patch:
         patch.setattr("http.client.HTTPResponse.begin", interrupt)
-        institute.jobs()
+        with pytest.raises(KeyboardInterrupt) as caught:
+            institute.jobs()
     assert "Authorization" in (shown := str(caught.getrepr(showlocals=True)))
     assert "s3cret" not in shown
 
