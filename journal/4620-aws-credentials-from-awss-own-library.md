@@ -13,7 +13,7 @@ Subsystem: Security, permissions and credentials
 | **`aws-config`'s parser and providers, one at a time** | Chosen. We read the texts, choose the one source that is configured, and ask only that. |
 
 Journal 1646 rejected the library because it "brings its own HTTP stack". That was wrong: without default features it has none, and an adapter of 60 lines gives it our guarded client, with the bucket's proxy and certificates, and with error pages cut to their code.
-It adds 35 crates. No code of it runs before an S3 bucket is opened.
+It adds 35 crates. No code of it runs before an S3 bucket is opened. The larger binary still costs something: in development builds of nearby commits, 100 runs of `--version` took 1.35 CPU seconds instead of 1.32, and 1,210 page faults each instead of 1,116 (one measurement, under load).
 
 **What the library did not spare us.**
 

@@ -27,3 +27,7 @@ With a history that does not repeat, all four files that were tried were refused
 | obstore 0.8 | It cannot take a certificate, which `AWS_CA_BUNDLE` needs | 0.11 |
 
 No test keeps those five, or the other bounds, true. A third environment in `make test` would, at the price of its minutes.
+With the five raised and the rest at their lowest, `tests/api/test_python_api.py` passed.
+
+**The conda recipe** was built once with rattler-build 0.63, for x86-64 and Python 3.12, from the sources just before journal 4620. The mirror of conda-forge at hand lacked `cargo-bundle-licenses` and obstore.
+So the first came from `cargo install`, the build skipped its tests, and their three commands were run by hand on the installed package, with obstore from PyPI. They passed.
