@@ -53,7 +53,26 @@ Together they are within the noise, as the first two columns show.
 
 With 32 cores to draw on, one run of the same build on seed 8 gave a median of 1.38, a p95 of 5.7, and 3.6 for globes. The benchmark's eight nodes have 24 threads, and a burst uses them.
 
+## Beside 0.8.0
+
+3763eed2, which has the chosen rule, in turn with 0.8.0 on seeds 14, 15 and 16. Both kinds of day ran side by side on 32 cores, and only the newer build had `--uniform-access`. All 1,440 answers were right.
+The host took a third of the cores from the newer build on seed 15 alone, and a tenth from both on seed 16. The strict model's p95 is 6.9, 2.0 and 2.8.
+
+| | 0.8.0, precompute | 3763eed2, precompute | 0.8.0, without | 3763eed2, without |
+|---|---|---|---|---|
+| Median | 7.4, 3.6, 5.0 | 2.0, 2.9, 1.7 | 5.7, 3.3, 4.2 | 2.6, 3.7, 2.2 |
+| p95 | 25.9, 14.1, 16.3 | 13.3, **15.3**, 7.1 | 25.0, 15.1, 19.0 | 17.6, **32.1**, 12.1 |
+| Globes, p95 | 10.1, 6.4, 8.7 | 9.5, **15.3**, 7.5 | 10.8, 6.6, 7.8 | **17.0, 32.6, 14.3** |
+| Two-year p95 over a cold globe | 9.6, 5.8, 4.5 | 7.5, **7.4**, 4.0 | 8.1, 5.4, 5.6 | **10.9, 24.1**, 3.6 |
+| Bytes over those needed | 2.5, 2.1, 2.1 | 1.9, 1.8, 1.8 | 2.6, 2.4, 2.4 | 1.3, 1.4, 1.3 |
+| Requests for each time step | 9.4, 12.5, 14.0 | 3.2, 3.6, 3.7 | 8.6, 10.8, 12.1 | 5.1, 6.8, 6.3 |
+| Longest repeat, s | 30, 16, 16 | 2.9, 5.4, 2.9 | 29, 24, 19 | 3.8, 4.6, 2.8 |
+
+**Without precomputing, the slowest globes wait longer than in 0.8.0 on every seed.** My guess is that regions, which go first, now use up the store's requests, and leave no whole chunks in the local caches.
+
 ## What is left to try
+
+The cheapest trial is to fetch ERA5's chunks whole for the local cache again, by raising `SMALL_CHUNK_BYTES`: sharing whole chunks won here, and that is the same choice.
 
 Without precomputing, a day made 18,700 requests for the tables of 9,700 different chunks, and fetched many blocks twice. The local cache serves a part only to the same region ([4112](4112-the-local-cache-keeps-a-regions-part.md)), whereas the model's serves any.
 A cache of tables and blocks would close much of that gap. In a burst, two thirds of all requests are for metadata: eleven HEADs for each of about five looks that a job takes.

@@ -77,6 +77,7 @@ Then run `python journal/index.py`.
 - [4460](4460-operands-are-reduced-without-being-broadcast.md) Operands are reduced without being broadcast
 - [4480](4480-keys-of-groups-as-data.md) Keys of groups as data
 - [4481](4481-lazy-and-large-coordinates.md) Lazy and large coordinates
+- [4642](4642-attachments-go-beside-the-plan.md) Large operands reach the engine of `compute` beside the plan
 
 ## Selections, labels and coordinates
 
@@ -137,6 +138,9 @@ Then run `python journal/index.py`.
 - [4444](4444-which-steps-keep-units.md) Which steps keep `units`
 - [4540](4540-a-location-knows-its-engine.md) A location knows its engine
 - [4541](4541-a-remote-call-is-repeated.md) A remote call is repeated until a node has answered it
+- [4600](4600-what-new-studies-stopped-at.md) What new studies stopped at
+- [4630](4630-a-remote-client-uses-the-nodes-libraries.md) A remote client runs xarray's methods with the nodes' libraries
+- [4641](4641-independent-stages-run-together-in-memory.md) In memory, independent stages run together, and their outputs are freed
 
 **Measurements and checks**
 
@@ -165,6 +169,8 @@ Then run `python journal/index.py`.
 - [4420](4420-arguments-lie-along-one-axis.md) A function's arguments lie one after another along one axis
 - [4421](4421-methods-of-xarray-on-tiles.md) A method that the engine lacks runs as xarray's own
 - [4422](4422-a-fork-server-for-imports.md) A node imports once, and forks
+- [4610](4610-what-a-trial-of-two-cells-missed.md) What a trial of two cells missed
+- [4640](4640-the-fixed-costs-of-a-study.md) The fixed costs of a study
 
 **Measurements and checks**
 
@@ -532,6 +538,8 @@ Then run `python journal/index.py`.
 - [3920](3920-credentials-are-renewed-under-open-clients.md) Credentials are renewed under open clients
 - [4500](4500-an-https-api-on-the-nodes.md) An HTTPS API on the nodes, with the token's rights and no others
 - [4501](4501-limits-of-the-https-api.md) The HTTPS API counts calls by user, and paces queries by processor time
+- [4620](4620-aws-credentials-from-awss-own-library.md) AWS credentials come from AWS's own library
+- [4660](4660-testing-the-guards-of-the-https-api.md) Testing the guards of the HTTPS API as a user with a token
 
 ## Running and watching a cluster
 
@@ -551,6 +559,7 @@ Then run `python journal/index.py`.
 - [148](148-documentation-site.md) The documentation site, and examples that are tests
 - [1924](1924-what-did-not-shrink.md) Why `netcdf/` and `storage/commit` did not shrink
 - [2140](2140-a-shorter-manual.md) The manual became 8% shorter, and not a quarter
+- [4621](4621-sites-bounds-and-a-fix-that-fitted-its-example.md) Slurm's replies, lower bounds, and a fix that fitted only its example
 
 **Measurements and checks**
 

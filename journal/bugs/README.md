@@ -15,6 +15,7 @@ The design decisions are in [the journal](../README.md).
 - [774](774-units-of-a-plan-in-another-spelling.md) A saved plan was refused for another spelling of its units
 - [972](972-units-of-yesterday.md) A lazy array kept the units and type of a source that was rewritten
 - [983](983-units-of-a-saved-plan.md) A saved plan of an index ran on an archive with other units (**partly superseded by [774](774-units-of-a-plan-in-another-spelling.md)**)
+- [4650](4650-empty-groups-and-carried-coordinates.md) Empty groups of lazy keys, and carried coordinates that meet others
 
 ## Selections, labels and coordinates
 
@@ -190,6 +191,7 @@ The design decisions are in [the journal](../README.md).
 - [2665](2665-small-differences-from-xarray.md) Small differences from xarray, and sound requests that were refused
 - [2666](2666-rows-that-were-closed.md) Known bugs of Python that needed no change
 - [2667](2667-eleven-thousand-wider-programs.md) Eleven thousand random programs with bounds
+- [4631](4631-what-a-laptop-found.md) What a test of the remote client found
 
 ## Users' functions
 
