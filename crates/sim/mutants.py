@@ -478,7 +478,8 @@ def planted() -> dict[Path, str]:
 def build(texts: dict[Path, str]) -> str:
     """Builds a copy of the workspace with these `texts`, and returns the simulation's tests."""
     shutil.rmtree(COPY, ignore_errors=True)
-    for folder in ("crates", "bench/probes"):
+    # The engine includes a file of the Python package.
+    for folder in ("crates", "bench/probes", "python/gridshift/udf"):
         shutil.copytree(ROOT / folder, COPY / folder, copy_function=shutil.copy)
     shutil.copy(ROOT / "Cargo.lock", COPY)
     # With another version, Cargo keeps these crates apart from the engine's in the same target
