@@ -871,3 +871,4 @@ The design decisions are in [the journal](../README.md).
 - [3562](3562-the-healthy-job-kept-nothing.md) The healthy job of a test kept nothing, and survived by chance
 - [3563](3563-three-weaker-tests.md) Three tests that had got weaker
 - [4104](4104-sweeps-met-a-changed-chunk-by-luck.md) The random sweeps met a chunk that changes during its job by luck
+- [4561](4561-the-sampler-waited-for-starved-processes.md) The sampler of nodes waited for starved processes

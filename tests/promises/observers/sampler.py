@@ -106,6 +106,10 @@ def find_nodes(cluster: str, known: dict[int, Node]) -> dict[int, Node]:
     nodes = {}
     for process in Path("/proc").glob("[0-9]*"):
         with contextlib.suppress(OSError):
+            # Reading a command line waits for that process's lock on its memory map, which a
+            # starved process can hold for seconds. Reading its name does not (journal 4561).
+            if (process / "comm").read_bytes() != b"gridshift\n":
+                continue
             words = command_line(pid := int(process.name))
             if words[1:3] == ["node", cluster]:
                 nodes[pid] = known.get(pid) or Node(pid, words)
