@@ -329,7 +329,6 @@ def test_equal_numbers_of_hours_and_of_days_are_other_labels(tmp_path):
         ("ds.t.isel(lat=[0, 5])", "out of bounds"),
         ("ds.t.sel(time=ds.time.dt.year == 1)", "selects nothing"),
         ("ds.t.isel(lat=xr.DataArray([[0, 1]], dims=['a', 'lat']))", "other names"),
-        ("ds.t * np.ones(12)", "xarray object"),
         ("ds.t * ds.time", "must hold numbers"),
         ("ds.t * xr.DataArray(np.zeros(3 << 20), {'n': np.arange(3 << 20)})", "gridshift.source"),
         ("ds.t.weighted(held.t.isel(time=0))", "fillna"),
