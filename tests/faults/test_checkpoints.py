@@ -20,10 +20,11 @@ from support.multi_user import MultiUserCluster
 ONE_CHUNK_A_BATCH = {"GRIDSHIFT_TUNING": "max_batch_inputs=1"}
 
 
-def stop_halfway(job: HalfRead, nodes, awaits_staging=False, submit=None) -> str:
+def stop_halfway(job: HalfRead, nodes, awaits_staging=False, submit=None, is_far=None) -> str:
+    is_far = is_far or job.is_past_half
     with job.held():
         submitted = submit() if submit else nodes.submit(*job.arguments)
-        wait_until(lambda: job.is_past_half(nodes.status(submitted)), "most of the input")
+        wait_until(lambda: is_far(nodes.status(submitted)), "most of the input")
         if awaits_staging:
             is_repository = job.dest.suffix == ".icechunk"
             staged = "chunks/*" if is_repository else "__gridshift/**/staging/*/*.*.*"
@@ -264,10 +265,10 @@ def test_another_cluster_keeps_the_shards_that_a_rechunk_has_put_in_a_repository
     np.testing.assert_array_equal(gs.open(job.dest)["t2m"], zarr.open_group(job.source)["t2m"])
 
 
-def stop_once_a_chunk_is_written(job: HalfRead, nodes, lazy):
+def stop_once_a_chunk_is_written(job: HalfRead, nodes, lazy, is_far=None):
     """Runs `lazy` into a repository until it has finished some tiles, and returns that DEST."""
     job.dest = job.dest.with_suffix(".icechunk")
-    stop_halfway(job, nodes, True, lambda: lazy.submit(job.dest, cluster=nodes.location).id)
+    stop_halfway(job, nodes, True, lambda: lazy.submit(job.dest, cluster=nodes.location).id, is_far)
     return job.dest
 
 
@@ -293,7 +294,8 @@ def test_a_repository_takes_no_tile_of_a_function_without_a_version(tmp_path, ne
     function = gs.function(shifted_max, memory="192MiB", dtype="f8", per_cell=True)
     lazy = gs.source(job.source)["t2m"].chunk(lat=5, lon=10).reduce(function, "time")
     np.save(offset, 100.0)
-    dest = stop_once_a_chunk_is_written(job, new_cluster(2, env=ONE_CHUNK_A_BATCH), lazy)
+    nodes = new_cluster(2, env=ONE_CHUNK_A_BATCH)
+    dest = stop_once_a_chunk_is_written(job, nodes, lazy, job.has_read_most)
     np.save(offset, 0.0)
 
     lazy.to_zarr(dest, mode=mode)

@@ -31,6 +31,11 @@ class HalfRead:
     def is_past_half(status) -> bool:
         return status["bytes_done"] > 0.6 * status["bytes_planned"]
 
+    @staticmethod
+    def has_read_most(status) -> bool:
+        """For the job of a function, whose progress mostly counts finished tiles."""
+        return status["bytes_read"] > 0.6 * status["bytes_planned"]
+
     def shows_past_half(self, progress: Path) -> bool:
         """Whether the output of `--progress=json` in this file has got so far."""
         *lines, _ = progress.read_text().split("\n") if progress.exists() else [""]

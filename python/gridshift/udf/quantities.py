@@ -90,7 +90,10 @@ def _replace_imported_functions() -> None:
     """Gives the changed functions to code that has said `from xarray import apply_ufunc`."""
     changed = [vars(xr)[name] for name in _CHANGE_UNITS.split() if name in vars(xr)]
     by_original = {id(own.__wrapped__): own for own in changed}
-    for names in gc.get_referrers(*(own.__wrapped__ for own in changed)):
+    gc.unfreeze()  # A trial freezes what it has imported, and `get_referrers` skips frozen objects.
+    referrers = gc.get_referrers(*(own.__wrapped__ for own in changed))
+    gc.freeze()
+    for names in referrers:
         module = names.get("__name__") if type(names) is dict else None
         if isinstance(module, str) and not module.startswith("xarray"):
             found = {name: by_original.get(id(own)) for name, own in names.items()}
