@@ -17,6 +17,7 @@ import pandas as pd
 import xarray as xr
 
 import gridshift
+from gridshift.api.logical_plan import with_all_inputs
 from support.binary import BINARY
 from support.data import repositories
 from support.fuzz.archives import draw_archives, store, store_as_netcdf
@@ -263,6 +264,12 @@ def results(program, paths, route, options, home):
     return got if route is by_one_job else {program[-1].name: got}
 
 
+def calls_python(values) -> bool:
+    lazies = (own for own in values if isinstance(own, gridshift.Computation))
+    last = [variable.node for own in lazies for variable in own._variables.values()]
+    return any(node.op == "function" for node in with_all_inputs(last))
+
+
 def on_small_nodes(program, route, home, paths, budget):
     """The results within `budget`, or within the memory that its refusal asks for.
 
@@ -271,6 +278,8 @@ def on_small_nodes(program, route, home, paths, budget):
     try:
         return results(program, paths, route, budget, home)
     except gridshift.ClusterTooSmall as error:
+        if not calls_python(lazily(program, paths, budget, everything=True).values()):
+            raise
         asked = {**budget, "memory": error.failure.min_memory_bytes}
         return results(program, paths, route, asked, home)
 
