@@ -115,7 +115,7 @@ MISTAKES = {
     "Choose another store": lambda a: a.to_zarr(__file__),
     "Use to_netcdf": lambda a: a.to_zarr("x.nc"),
     "there is no mode 'a'": lambda a: a.submit("x", mode="a"),
-    "gridshift.apply": lambda a: a.curvefit("lat", abs),
+    "gridshift.apply": lambda a: a.argsort(),
     "Select or reduce it first": lambda a: float(a.mean("time")),
     "neither true nor false": lambda a: bool(a == 0),
 }
