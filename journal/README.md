@@ -146,6 +146,7 @@ Then run `python journal/index.py`.
 
 - [1762](1762-planning-many-files-and-three-slow-requests.md) Planning 16,000 files, and the slowest requests of the sweep
 - [1842](1842-the-start-of-regrid.md) The start of `--regrid` (**partly superseded by [2021](2021-regridding-starts-without-xarray.md)**)
+- [4562](4562-the-studies-and-the-remote-client-on-a-quiet-machine.md) The studies and the remote client on a quiet machine
 
 ## Users' functions
 
